@@ -68,6 +68,9 @@ type hints struct {
 	// These are since the last observation.
 	arrivedAt time.Duration // zero if the domain has neither begun to run nor gained a device
 	migrating bool          // it was paused for a migration
+
+	// unwatched says that events may have been missed, and that the saved records do not make up for those yet.
+	unwatched bool
 }
 
 func (h *hints) noteLifecycle(kind virt.DomainEventType, detail int32, now time.Duration) {
@@ -95,7 +98,7 @@ func (f *follower) hint(change func(*hints)) {
 }
 
 func (m *machine) newFollower(l hypervisor, domain virt.Domain, missed missed, log *slog.Logger) *follower {
-	return &follower{machine: m, libvirt: l, domain: domain, log: log.With("domain", domain.Name),
+	return &follower{machine: m, libvirt: l, domain: domain, log: log.With("domain", domain.Name), hints: hints{unwatched: missed != missedNone},
 		wake: make(chan struct{}, 1), records: m.memory.load(domain.UUID), missed: missed, missedSince: m.memory.watchedUntil(m.boot)}
 }
 
@@ -213,9 +216,13 @@ func (f *follower) observe() error {
 			r.beginClaim(arrival, arrivedAt)
 		}
 	}
+	if heardArrival || f.missed != missedNone {
+		f.save() // before noteWatched may pass the arrival
+	}
 	f.missed = missedNone
 	f.hints.Lock()
 	defer f.hints.Unlock()
+	f.hints.unwatched = false
 	if f.hints.arrivedAt <= arrivedAt {
 		f.hints.arrivedAt = 0
 	}

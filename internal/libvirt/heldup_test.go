@@ -1,14 +1,16 @@
 package libvirt
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"testing"
 
+	virt "github.com/digitalocean/go-libvirt"
+
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/control/intent"
+	"github.com/kestrel-mobile/perch/internal/node"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -29,17 +31,11 @@ var cuts = map[string]func(*testHost){
 
 // override halts the cluster, as servers do that have started from disks which lack its last change, and then begins a new epoch.
 func (w *world) override() {
-	var disk bytes.Buffer
-	_, err := w.state.Snapshot().WriteTo(&disk)
+	disk := w.copyOfState()
 	w.do(api.Op{Verb: api.Start, VM: "lost", Host: "host-3"})
 	lost := w.state.Lineage().Checkpoint
 	w.tellAgents()
-	if err == nil {
-		w.state, err = intent.Restore(&disk)
-	}
-	if err != nil {
-		w.Fatal(err)
-	}
+	w.state = disk
 	w.state.Apply(intent.Command{At: w.time(), Branch: &intent.NewBranch{ID: uint64(w.now)}})
 	w.state.Apply(intent.Command{At: w.time(), Claim: &lost})
 	if w.state.Halted() == nil {
@@ -116,11 +112,27 @@ func TestATransientDomainThatEndedAfterTheBackupIsParkedAgain(t *testing.T) {
 	}
 }
 
+// Bug 1504.
 func TestAStopBeforeAnOverrideAtLevel11IsNotUndone(t *testing.T) {
+	for name, cutOff := range cuts {
+		t.Run(name, func(t *testing.T) {
+			w, one, _, _ := newWorldAt(t, level.L11)
+			cutOff(one)
+			w.do(api.Op{Verb: api.Stop, VM: "a"})
+			w.do(api.Op{Verb: api.Park, VM: "b"})
+			w.override()
+			one.cut = false
+			w.settlesOn("missing", "parked")
+		})
+	}
+}
+
+func TestAServerThatStartsFromASnapshotKnowsWhatAnOverrideAtLevel11Kept(t *testing.T) {
 	w, one, _, _ := newWorldAt(t, level.L11)
 	one.cut = true
 	w.do(api.Op{Verb: api.Stop, VM: "a"})
 	w.override()
+	w.state = w.copyOfState()
 	one.cut = false
 	w.pass(3)
 	knownbug.Expect(t, knownbug.Bug{ID: "1504", Failure: "host-1 host-1"}, func() error {
@@ -218,4 +230,48 @@ func TestAHeldUpStartUndoesNoSecondPark(t *testing.T) {
 	w.do(api.Op{Verb: api.Park, VM: "a"})
 	one.cut = false
 	w.settlesOn("parked", "host-1")
+}
+
+// Bug 1821. The domain's ticket is from before the restore.
+func TestAVMThatIsStoppedAfterARestoreComesBackInTheGroupsOfItsStop(t *testing.T) {
+	for name, before := range map[string]func(*testHost){"its domain was off": (*testHost).destroy, "its domain ran": (*testHost).stopService} {
+		t.Run(name, func(t *testing.T) {
+			w, one, _, _ := newWorld(t)
+			before(one)
+			w.pass(3)
+			one.stopService()
+			w.backUp()()
+			w.do(api.Op{Verb: api.PutGroup, Name: "closed"})
+			w.do(api.Op{Verb: api.SetGroups, VM: "a", Groups: api.ListOf("closed")})
+			w.do(api.Op{Verb: api.Stop, VM: "a"})
+			one.destroy()
+			w.pass(3)
+			one.start()
+			one.startService()
+			w.settlesOn("host-1")
+			if vm, _ := w.state.VM("blue", "a"); vm.Groups != api.ListOf("closed") {
+				t.Errorf("the VM has come back in the groups %q", vm.Groups)
+			}
+		})
+	}
+}
+
+// Bug 1822. The service ends again before it has looked at the domain.
+func TestTheServiceHasNotWatchedADomainThatItHasYetToLookAt(t *testing.T) {
+	w, one, two, _ := newWorld(t)
+	one.destroy()
+	w.pass(3)
+	two.stopService()
+	two.start()
+	w.pass(5)
+	w.do(api.Op{Verb: api.Park, VM: "a"})
+	w.pass(5)
+	if err := (node.Attachments{}).Save(two.dir); err != nil { // as the agent was away too
+		t.Fatal(err)
+	}
+	two.startService()
+	d := domains{service: &service{machine: two.follower.machine}, followers: map[virt.UUID]*running{testDomain.UUID: {follower: two.follower}}}
+	d.noteWatched()
+	two.startService()
+	w.settlesOn("parked", "host-2")
 }

@@ -109,11 +109,10 @@ func (r *record) claimOp(host string) (api.Op, error) {
 	issued, _ := ticket.Parse(r.Ticket)
 	lastKnownIn := max(r.Seen.Epoch, issued.Seq.Epoch())
 	switch {
+	case r.reading.LastOpen || !r.reading.LastGroups.IsZero(): // this epoch's history has its stop
+		op.Groups, op.Untracked = r.reading.LastGroups, r.reading.LastUntracked
 	case lastKnownIn >= r.reading.epoch(): // it was stopped, and no restore has lost it
 		op.Groups, op.Untracked = r.Groups, r.Untracked
-		if r.reading.LastOpen || !r.reading.LastGroups.IsZero() {
-			op.Groups, op.Untracked = r.reading.LastGroups, r.reading.LastUntracked
-		}
 	case r.Seen.Epoch == lastKnownIn && r.Seen.Held && !r.Seen.Outdated:
 		op.Groups, op.Untracked = r.Seen.Groups, r.Seen.Untracked
 	default:

@@ -40,6 +40,9 @@ func (d *domains) noteWatched() {
 		if f.hints.arrivedAt != 0 {
 			until = min(until, f.hints.arrivedAt)
 		}
+		if f.hints.unwatched {
+			until = min(until, f.missedSince)
+		}
 		f.hints.Unlock()
 	}
 	d.machine.memory.noteWatched(d.machine.boot, until)

@@ -82,18 +82,24 @@ func (w *world) deploy(names ...string) {
 	}
 }
 
-// backUp returns a function that restores the intent as it is now.
-func (w *world) backUp() (restore func()) {
-	var backup bytes.Buffer
-	if _, err := w.state.Snapshot().WriteTo(&backup); err != nil {
+// copyOfState returns what a server has that starts from a snapshot.
+func (w *world) copyOfState() *intent.State {
+	var snapshot bytes.Buffer
+	if _, err := w.state.Snapshot().WriteTo(&snapshot); err != nil {
 		w.Fatal(err)
 	}
+	state, err := intent.Restore(&snapshot)
+	if err != nil {
+		w.Fatal(err)
+	}
+	return state
+}
+
+// backUp returns a function that restores the intent as it is now.
+func (w *world) backUp() (restore func()) {
+	state := w.copyOfState()
 	return func() {
 		w.tellAgents()
-		state, err := intent.Restore(&backup)
-		if err != nil {
-			w.Fatal(err)
-		}
 		state.BeginRestoredEpoch(w.state.Epoch() + 1)
 		w.state = state
 		for _, h := range w.hosts {

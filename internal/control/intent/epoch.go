@@ -59,10 +59,9 @@ func (s *State) BeginRestoredEpoch(epoch route.Epoch) {
 	seq, tenant := epoch.RestoredStart()
 	next := &NextEpoch{seq, s.vms.Clone()}
 	next.Prepare()
-	ends := append(s.knownEpochEnds(), s.lastSharedSeq())
 	s.Begin(next)
 	if s.level == level.L11 {
-		s.markEpochEnds(ends)
+		s.markEpochEnds()
 	}
 	s.tenantIDs.note(tenant)
 	s.SkipHosts(s.lostHosts())
@@ -72,9 +71,7 @@ func (s *State) BeginRestoredEpoch(epoch route.Epoch) {
 func (s *State) Begin(next *NextEpoch) {
 	seq := next.start
 	epoch := seq.Epoch()
-	if s.level >= level.L12 {
-		s.epochEnds = append(s.knownEpochEnds(), s.lastSharedSeq())
-	}
+	s.epochEnds = append(s.knownEpochEnds(), s.lastSharedSeq())
 	s.tenantIDs.used = nil
 	s.SkipHosts(s.lostHosts() * uint32(epoch-s.Epoch()))
 	s.branches = route.Branches{{ID: s.branchOfEpoch(epoch), After: seq - 1}}

@@ -24,12 +24,13 @@ func (s *State) knownEpochEnds() []route.Seq {
 func endMarker(end route.Seq) route.Branch { return route.Branch{ID: ^uint64(end), After: end} }
 
 // markEpochEnds is only for a restore. An override is applied by every server, and those of the previous release would add no marker.
-func (s *State) markEpochEnds(ends []route.Seq) {
+func (s *State) markEpochEnds() {
 	var markers route.Branches
-	for _, end := range ends {
+	for _, end := range s.epochEnds {
 		markers = append(markers, endMarker(end))
 	}
 	s.branches = append(markers, s.branches...)
+	s.epochEnds = nil
 }
 
 // lastSharedSeq returns the last seq that this history shares with the one that a rollback has lost.

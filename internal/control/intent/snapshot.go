@@ -70,6 +70,9 @@ func (s *State) Snapshot() *Snapshot {
 		drained:      slices.Clone(s.drained),
 		retiredPorts: s.ports.retired.Clone(),
 	}
+	if s.level < level.L12 {
+		snap.epochEnds = nil
+	}
 	for _, t := range s.tenants {
 		saved := savedTenant{namedTenant: namedTenant{t.name, t.Tenant}, quota: t.quota, issuedSets: t.security.issued}
 		if s.level >= level.L12 {

@@ -95,7 +95,8 @@ type header struct {
 
 	hadHostTokens bool // when the cluster was raised to level 12: see isOpenToHosts
 
-	epochEnds []route.Seq // see api.Placement; never changed in place
+	// epochEnds is for api.Placement, and is never changed in place. No snapshot below level 12 has it, so servers can differ, and no command may depend on it.
+	epochEnds []route.Seq
 
 	tenantIDs tenantIDs
 	hostIDs   hostIDs
