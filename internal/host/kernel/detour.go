@@ -22,6 +22,7 @@ func detourName(port int32) string { return fmt.Sprintf("%s%x", detourPrefix, po
 // From linux/pkt_sched.h and linux/if_link.h.
 const (
 	ingressFilters = 0xfffffff2 // right for the qdisc clsact too
+	rootQdisc      = 0xffffffff
 
 	macvlanPassThrough    = 8
 	macvlanNotPromiscuous = 1

@@ -18,6 +18,7 @@ type device struct {
 	enslaved bool // to a bridge or the like
 	group    uint32
 	mac      net.HardwareAddr
+	qdisc    string // the kind at its root
 	kind     string
 	details  attributes // of that kind
 
@@ -37,6 +38,7 @@ func parseDevice(b []byte) device {
 		enslaved: attrs.number(unix.IFLA_MASTER) != 0,
 		group:    attrs.number(unix.IFLA_GROUP),
 		mac:      attrs.bytes(unix.IFLA_ADDRESS),
+		qdisc:    attrs.text(unix.IFLA_QDISC),
 		kind:     info.text(unix.IFLA_INFO_KIND),
 		details:  info.nested(unix.IFLA_INFO_DATA),
 

@@ -60,7 +60,7 @@ func (k *Kernel) ensureTunnel() (changed bool, err error) {
 		s.Self = k.Listen.Addr().As4()
 		s.Tunnel = d.index
 	})
-	if err := errors.Join(err, k.admit(d.index), k.ensureInspector(d)); err != nil {
+	if err := errors.Join(err, k.admit(d.index), k.ensureInspector(d), k.removeQdisc(d)); err != nil {
 		return changed, err
 	}
 	replaced, err := k.replacePrograms()
@@ -73,6 +73,14 @@ func (k *Kernel) ensureTunnel() (changed bool, err error) {
 		return changed || added, err
 	}
 	return true, k.routing.do(d.change(unix.IFF_UP, attributes{numberAttr(unix.IFLA_MASTER, 0)}))
+}
+
+// removeQdisc takes away one that was put at the tunnel's root. Pings do not pass it, so nothing would show what it drops.
+func (k *Kernel) removeQdisc(d device) error {
+	if d.qdisc == "noqueue" {
+		return nil
+	}
+	return k.routing.do(request{kind: unix.RTM_DELQDISC, body: d.tcHeader(0, rootQdisc, 0), moot: []unix.Errno{unix.ENOENT, unix.EOPNOTSUPP}, about: d})
 }
 
 func (d device) has(details attributes) bool {

@@ -236,6 +236,7 @@ func TestDriftIsSeenAndRepaired(t *testing.T) {
 		"ip rule add priority 101 iif $PORT from 10.0.0.1 fwmark 7 protocol 112 lookup 100000002",
 		"ip link del perch0", "ip link set perch0 down", "ip link set perch0 down; ip link set perch0 name gone; ip link set gone up",
 		"ip link set $PORT down; ip link set $PORT up", "ip link set perch0 group 0",
+		"tc qdisc add dev perch0 root pfifo limit 0",
 		"nft flush ruleset", "nft flush chain perch input", "nft insert rule perch prerouting accept",
 		"nft 'add chain perch forward { policy drop; }'", "nft 'add table perch { flags dormant; }'",
 		"nft flush map perch peers", "nft flush set perch quotable", "nft flush table arp perch",

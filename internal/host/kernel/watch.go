@@ -139,6 +139,10 @@ func (w *watch) routingNotice(m syscall.NetlinkMessage) {
 		if parseRule(m.Data).ours {
 			w.drift()
 		}
+	case unix.RTM_NEWQDISC:
+		if w.devices[int32(native.Uint32(m.Data[4:]))].isTunnel() && native.Uint32(m.Data[12:]) == rootQdisc {
+			w.drift()
+		}
 	case unix.RTM_NEWTFILTER: // the port may need a detour
 		d := w.devices[int32(native.Uint32(m.Data[4:]))]
 		if p, isPort := d.port(); isPort && d.usable() {
