@@ -124,6 +124,7 @@ func TestATunnelThatFailsInPartIsNamed(t *testing.T) {
 	w.within(convergence, "neither was named", func() bool { return w.finding("hosts_cut_apart") == "" && w.finding("large_packets_lost") == "" })
 }
 
+// Bug 1460.
 func TestAHostThatStartsReachesAVMThatWasMovedToItsOwnHostAsThatAgentWent(t *testing.T) {
 	w := newWorld(t, 5)
 	server := w.move(w.start("blue/server", "host-3"), "host-2")
@@ -135,11 +136,7 @@ func TestAHostThatStartsReachesAVMThatWasMovedToItsOwnHostAsThatAgentWent(t *tes
 	w.restart("host-1")
 	w.within(patience, "the new host was up", func() bool { return w.state("host-1") == api.Up })
 	client := w.start("blue/client", "host-1")
-	const failure = "the new host drops its packets"
-	knownbug.Expect(t, knownbug.Bug{ID: "1460", Failure: failure}, func() error {
-		if w.fate(client, server.Address) == Drop {
-			return errors.New(failure)
-		}
-		return nil
-	})
+	inbox, sender := w.capture(Name(server), "eth0"), w.sender(client)
+	w.within(withdrawal, "it had the route", func() bool { return w.fate(client, server.Address) != Drop })
+	inbox.sees("a packet from the new host", sender.send(packet{to: server.Address}))
 }

@@ -1,6 +1,6 @@
 # Bug 1460: a move of a VM to its own host, just as that agent goes away, cuts it off
 
-State: partly fixed
+State: fixed
 
 Found by reading, while [bug 1152](1152-change-of-groups-withdraws-a-route.md) was fixed.
 
@@ -18,10 +18,13 @@ A sender keeps the old route for as long as every pending move is to the host th
 
 At first a reflector took such a move as announced (ccc1094e). The simulator and the search of all states refused that: a VM whose port had gone kept its route.
 
-## What is left
+A host that starts, or learns of the move from a snapshot, has no old route to keep. So from level 12, helpers that keep one [vouch for it](1672-emptied-reflectors-lack-an-absent-agents-routes.md) when only that host's kernel answers, and two of them confirm it.
+Those helpers have given the route up if its host has said that the VM has no port.
 
-A host that starts, or learns of the move from a snapshot, has no old route to keep. It reaches the VM once that agent is back. `TestAHostThatStartsReachesAVMThatWasMovedToItsOwnHostAsThatAgentWent` is expected to fail.
+## What it cost
+
+If the VM's port had gone before, the route is confirmed all the same, and so stays as it was before the move.
 
 ## Test
 
-`TestAVMThatIsMovedToItsOwnHostJustAsThatAgentGoesIsStillReached` in `harness/traffic`.
+`TestAVMThatIsMovedToItsOwnHostJustAsThatAgentGoesIsStillReached`, `TestAHelperVouchesForAMoveToAVMsOwnHost`, and `TestAHostThatStartsReachesAVMThatWasMovedToItsOwnHostAsThatAgentWent`, which was the expected failure.

@@ -178,19 +178,17 @@ func (t *Table) Exception(tenant route.Tenant, k route.Key) (route.Route, bool) 
 	return r, r.Seq != 0 || r.State == route.Marker || r.State == route.Vacant
 }
 
-// Senders returns the host whose block has an address, the one that runs its VM,
-// and the one that is about to. Zero is none.
-func (t *Table) Senders(tenant route.Tenant, k route.Key) (owner, at, next route.HostID) {
+// Senders returns the host whose block has an address, and the one that runs its VM. Zero is none.
+// A host that has yet to announce the VM does not count: it may still run an earlier one at that address.
+func (t *Table) Senders(tenant route.Tenant, k route.Key) (owner, at route.HostID) {
 	owner = t.fleet.owner(tenant.Share(k))
-	if r := t.lookup(tenant, k); r.State == route.Vacant {
+	switch r := t.lookup(tenant, k); r.State {
+	case route.Vacant:
 		at = owner // which has confirmed the stop, and needs no watching
-	} else if r.State != route.Marker {
+	case route.Announced:
 		at = r.Host
 	}
-	if r, ok := t.owed[k]; ok && r.State == route.Owed && t.ahead[k].Seq <= r.Seq {
-		next = r.Host
-	}
-	return owner, at, next
+	return owner, at
 }
 
 // IsVacant reports whether an address is vacant at the cursor, and has no newer route.

@@ -61,14 +61,14 @@ func (t *Table) OwedByHeadless() iter.Seq[route.Route] {
 // mostOwedSearched bounds the work of FirstOwed.
 const mostOwedSearched = 4096
 
-// FirstOwed returns the seq of each host's first VM whose route is pending. It returns nil if too many routes are.
+// FirstOwed returns the seq of each host's first VM whose route is pending, other than by a move to its own host. It returns nil if too many routes are.
 func (t *Table) FirstOwed() map[route.HostID]route.Seq {
 	if len(t.owed) > mostOwedSearched {
 		return nil
 	}
 	first := map[route.HostID]route.Seq{}
 	for _, r := range t.owed {
-		if seq, has := first[r.Host]; !has || r.Seq < seq {
+		if seq, has := first[r.Host]; (!has || r.Seq < seq) && !t.previous[r.Key].stays {
 			first[r.Host] = r.Seq
 		}
 	}

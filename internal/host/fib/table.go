@@ -204,7 +204,7 @@ func (t *Table) NoteReport(up, headless route.HostSet) {
 // KernelIsOfThisEpoch reports whether a host's kernel is known to have been programmed since the last restore.
 // One that was not may deliver to VMs of the history that was given up.
 func (t *Table) KernelIsOfThisEpoch(h route.HostID) bool {
-	return t.seenUp.Has(h) || !t.renewed && t.reachable(h)
+	return t.seenUp.Has(h) || !t.renewed && t.started.Has(h)
 }
 
 // WasDown reports whether the table has any of these hosts as neither up nor headless.

@@ -106,6 +106,32 @@ func TestAnOwedRouteIsNotKeptForEver(t *testing.T) {
 	w.expect(t, "set exception 10.0.0.3/32 of tenant 1 to drop")
 }
 
+// Bugs 1824 and 1825. The VM on host 3 is replaced by another, which that host never hears of.
+func TestACutOffHostNeitherSendsNorGetsThePacketsOfAVMThatItHasNotAnnounced(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w := running()
+		w.set(there, route.Announced, 3)
+		w.expect(t, "set exception 10.0.0.3/32 of tenant 1 via 192.0.0.3")
+		w.set(there, route.Marker, 0)
+		w.set(there, route.Owed, 3)
+		w.table.SetUp(route.HostSet{0b110110})
+		w.table.SetHeadless(route.HostSet{0b1000})
+		if restarts {
+			w.restart()
+		}
+		for _, step := range w.mirror.Plan(w.now) {
+			w.kernel.do(step)
+		}
+		addr := netip.MustParseAddr("10.0.0.3")
+		if w.kernel.takes(3, 1, addr) {
+			t.Errorf("the stopped VM is heard (after a restart: %v)", restarts)
+		}
+		if w.kernel.Routes[Route{1, Exception, netip.PrefixFrom(addr, 32), underlay(3).Addr()}] {
+			t.Errorf("the stopped VM gets packets (after a restart: %v)", restarts)
+		}
+	}
+}
+
 func TestAHostRelaysLongAfterATenantsLastVMHasLeft(t *testing.T) {
 	w := running()
 	w.assign(here, wire.Leave, 0)

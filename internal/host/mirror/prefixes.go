@@ -100,7 +100,7 @@ type member struct {
 // standing is all about a VM that its groups depend on.
 type standing struct {
 	fib.Standing
-	cutOff    [2]route.HostID // of the host that runs it and the one that is about to, those that are checked
+	cutOff    route.HostID // the host that runs it, if that is checked
 	inherited bool
 }
 
@@ -239,11 +239,9 @@ func (p *plan) standingOf(k route.Key) standing {
 	s := standing{Standing: p.table.Standing(k)}
 	_, s.inherited = p.inherited[k]
 	if t := p.tenants[k.Tenant()]; t != nil {
-		_, at, next := p.table.Senders(t.Tenant, k)
-		for i, h := range [...]route.HostID{at, next} {
-			if n := neighbour(p.neighbours, h); n.CutOff && !n.Unstarted {
-				s.cutOff[i] = h
-			}
+		_, at := p.table.Senders(t.Tenant, k)
+		if n := neighbour(p.neighbours, at); n.CutOff && !n.Unstarted {
+			s.cutOff = at
 		}
 	}
 	return s
@@ -267,13 +265,11 @@ func (p *plan) compareGroup(name Group) {
 		if p.table.Serves(g.prefix.Own, k) {
 			g.senders = append(g.senders, Sender{Group: name, VM: t.Addr(k).As4()})
 		}
-		if p.members[k].standing.cutOff[0] != 0 && p.slots[name].sendTo(t.Addr(k).As4()) {
+		if p.members[k].standing.cutOff != 0 && p.slots[name].sendTo(t.Addr(k).As4()) {
 			g.senders = append(g.senders, Sender{Group: name, VM: t.Addr(k).As4(), Host: AnyCutOffHost})
 		}
-		for _, h := range p.members[k].standing.cutOff {
-			if h != 0 {
-				g.senders = append(g.senders, Sender{Group: name, Host: h})
-			}
+		if h := p.members[k].standing.cutOff; h != 0 {
+			g.senders = append(g.senders, Sender{Group: name, Host: h})
 		}
 	}
 	for _, s := range g.senders {

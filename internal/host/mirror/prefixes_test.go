@@ -169,14 +169,12 @@ func (w *twin) checkPrefixesOf(t *rapid.T, tenant route.Tenant) {
 			if w.table.MaySend(k, addr) {
 				want[Sender{Group: group, VM: addrOf(k)}] = true
 			}
-			_, at, next := w.table.Senders(tenant, k)
+			_, at := w.table.Senders(tenant, k)
 			if n := neighbour(neighbours, at); n.CutOff && !n.Unstarted && w.kernel.Groups[group].sendTo(addrOf(k)) {
 				want[Sender{Group: group, VM: addrOf(k), Host: AnyCutOffHost}] = true
 			}
-			for _, h := range []route.HostID{at, next} {
-				if n := neighbour(neighbours, h); n.CutOff && !n.Unstarted {
-					want[Sender{Group: group, Host: h}] = true
-				}
+			if n := neighbour(neighbours, at); n.CutOff && !n.Unstarted {
+				want[Sender{Group: group, Host: at}] = true
 			}
 		}
 		got := maps.Clone(w.kernel.Senders)

@@ -31,7 +31,7 @@ func (p *plan) compareException(k route.Key) {
 		return
 	}
 	r, hides := p.table.Exception(t.Tenant, k)
-	if seq, ok := p.inherited[k]; ok && r.State == route.Owed && r.Seq == seq {
+	if seq, ok := p.inherited[k]; ok && r.State == route.Owed && r.Seq == seq && !neighbour(p.neighbours, r.Host).CutOff {
 		r.State = route.Announced
 	} else if ok {
 		delete(p.inherited, k)
@@ -51,6 +51,7 @@ func (p *plan) compareException(k route.Key) {
 // inherit finds the owed routes whose packets the kernel sends to that very host
 // already. To keep them uncovers nothing, and to drop them would cut traffic
 // that flowed all the while that the agent was away. The shares are those that the kernel had.
+// compareException keeps none for a host that is cut off, which may still run an earlier VM at that address.
 func (p *plan) inherit(shares map[route.Share]netip.Addr) {
 	p.trustUntil = p.now + Trust
 	for k := range p.table.Mentions() {

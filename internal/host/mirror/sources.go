@@ -80,15 +80,10 @@ func (p *plan) noteSources(k route.Key) (sources []Source) {
 			p.sourcesAt[k] = sources
 		}
 	}
-	owner, at, next := p.table.Senders(t.Tenant, k)
-	if owner != at && owner != next {
-		note(Left, owner)
-	}
+	owner, at := p.table.Senders(t.Tenant, k)
 	if at != owner {
+		note(Left, owner)
 		note(Runs, at)
-	}
-	if next != owner && next != at {
-		note(Runs, next)
 	}
 	return sources
 }

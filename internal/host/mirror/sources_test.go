@@ -39,7 +39,9 @@ func TestAHeadlessHostIsHeardOnlyForTheVMsThatAreStillItsOwn(t *testing.T) {
 	w.set(guest, route.Removed, 0)
 	heard(false, guest, "with the address back in its own block")
 	w.set(guest, route.Owed, headless)
-	heard(true, guest, "started there just before the cut")
+	heard(false, guest, "started there just before the cut") // Bug 1824: that host may still run the VM that was stopped.
+	w.set(guest, route.Announced, headless)
+	heard(true, guest, "once its pongs have confirmed that")
 
 	w.table.SetUp(route.HostSet{0xff})
 	if heard(true, atHome, "with the host up again"); len(w.kernel.Sources) > 0 {

@@ -142,9 +142,9 @@ func (w *twin) checkSources(t *rapid.T) {
 			continue
 		}
 		tenant, _ := w.table.Tenant(k.Tenant())
-		_, at, next := w.table.Senders(tenant, k)
+		_, at := w.table.Senders(tenant, k)
 		for _, h := range table.Hosts {
-			want := table.Up.Has(h.ID) || h.ID == at || h.ID == next
+			want := table.Up.Has(h.ID) || h.ID == at
 			if h.ID != self && w.kernel.takes(h.ID, tenant.ID, addr) != want {
 				t.Fatalf("%v from host %d is taken: %v, with %v", k, h.ID, !want, w.kernel.Sources)
 			}

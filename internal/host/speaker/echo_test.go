@@ -17,6 +17,7 @@ func TestAKernelsEchoSpeaksOnlyForAnAgentThatCannot(t *testing.T) {
 	for name, c := range map[string]struct {
 		from              netip.AddrPort
 		neverUp, restored bool
+		wasHeadless       bool
 		pongs, want       []wire.Reached
 	}{
 		"the agent is away":          {from: addr, want: echo},
@@ -24,12 +25,17 @@ func TestAKernelsEchoSpeaksOnlyForAnAgentThatCannot(t *testing.T) {
 		"the agent is ready":         {from: addr, pongs: ready, want: ready},
 		"another machine echoes":     {from: netip.MustParseAddrPort("192.0.2.3:4790")},
 		"the host has never been up": {from: addr, neverUp: true},
+		"it was headless, then down": {from: addr, neverUp: true, wasHeadless: true, want: echo}, // bug 1826
 		"it has missed a restore":    {from: addr, restored: true},
 	} {
 		table := fib.New(1, 0)
 		table.Apply(&wire.Update{To: 1, Snapshot: true, Objects: route.ObjectsOf(nil, hosts)})
 		if !c.neverUp {
 			table.NoteReport(route.HostSet{0b100}, nil)
+		}
+		if c.wasHeadless {
+			table.SetHeadless(route.HostSet{0b100})
+			table.SetHeadless(nil)
 		}
 		if c.restored {
 			table.SetHeadless(route.HostSet{0b100})
@@ -81,6 +87,26 @@ func TestAHelperVouchesForNoPendingMoveHome(t *testing.T) {
 	result := wire.PingResult{Reached: []wire.Reached{wire.EchoOf(2)}}
 	NewPinger(table, nil, nil).Vouch(&result)
 	if given := result.Reached[0].Given; given != 4 {
+		t.Errorf("the helper vouches up to seq %d", given)
+	}
+}
+
+// Bug 1460. Two VMs are moved to host 2, which has the first already.
+func TestAHelperVouchesForAMoveToAVMsOwnHost(t *testing.T) {
+	tenants := []route.Tenant{{ID: 1, Seq: 1, CIDR: netip.MustParsePrefix("10.0.0.0/24")}}
+	table := fib.New(1, 0)
+	a, _ := tenants[0].Key(netip.MustParseAddr("10.0.0.1"))
+	b, _ := tenants[0].Key(netip.MustParseAddr("10.0.0.2"))
+	placed := wire.Update{To: 4, Objects: route.ObjectsOf(tenants, nil)}
+	placed.Routes.Add(route.Route{Key: a, Seq: 3, Host: 2}, route.Route{Key: b, Seq: 4, Host: 3})
+	table.Apply(&placed)
+	table.SetUp(route.HostSet{0b1110})
+	moved := wire.Update{From: 4, To: 6}
+	moved.Routes.Add(route.Route{Key: a, Seq: 5, Host: 2, State: route.Owed}, route.Route{Key: b, Seq: 6, Host: 2, State: route.Owed})
+	table.Apply(&moved)
+	result := wire.PingResult{Reached: []wire.Reached{wire.EchoOf(2)}}
+	NewPinger(table, nil, nil).Vouch(&result)
+	if given := result.Reached[0].Given; given != 5 {
 		t.Errorf("the helper vouches up to seq %d", given)
 	}
 }
