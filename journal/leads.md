@@ -29,14 +29,11 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | In an upgrade from 9c4be32 to 87a1b11d, a host whose agent is away for 5 s is called down, as only the new program echoes pings | None: this release has no sessions with 9c4be32 |
 | | At a load average of over 200, `TestABadTrunkEndsAndHarmsNobodyElse` failed once. It reads a connection's last words, which a close can overtake | Have it wait for the words |
 | | Seven batches with a move and a change of groups got 504 on a crowded machine, while restarted hosts were silent. By reading, they wait 2 s for those hosts and 1 s for the fleet, which leaves 1 s for the commits. A script with two hosts that die in turn did not show it | `checks/record/run.sh 12 --faults pods --pods 2 --tangle 8 --seconds 120` |
-| | A qdisc on `perch0` that drops everything was not repaired in 8 s, and status said healthy | Script it |
 | | SCTP to an IPv6 prefix's address timed out once the VMs were in groups, and IPv6 SCTP with an MTU of 9,000 stalled for 3 s | Capture it |
 | | `perch vm move --key K`, repeated after a later move, prints the first answer as if it were the present state | Read the VM, as for bug 1501 |
-| | After a restore, a domain with an older ticket may be refused the start of a VM that was stopped in the new epoch | Script it |
 | | After an override that does without only some reflectors, the other servers may refuse writes | Script it |
 | | By a second reader: `TestAResumedLeaderWaitsForAWitnessThatResetsItsConnection` can fail on a crowded machine; its twin for a connection that is ignored passes on any one error in three tries; `TestAGatewayOnAHeadlessHostComesBack` no longer checks both members | Tighten them |
-| | By reading: `doubt` ignores a second reset within 3 s. A gateway rejoins a prefix that was given only to a plain standby. `noteWatched` can pass an arrival that is not yet recorded | Script them |
-| | When a VM's new port never appeared, its old port carried only the first 32 to 44 of some 170 packets | Compare with 87a1b11d |
+| | By reading: `doubt` ignores a second reset within 3 s | Script it |
 
 ## Tried again, and not seen
 
@@ -44,6 +41,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 |---|---|---|
 | U11 | `TestASlowPort` lost 147 pings in one stressed run | Nine, on a crowded machine |
 | | A host's census now has its VMs' groups, and 87a1b11d's does not | `security/restore-keeps-headless-hosts-of-both-releases-reachable`, once at each level |
+| | A VM's old port stops getting packets when its new port never appears | That is so in 87a1b11d too, and is meant: a move that has been saved leaves no route to the old host. The last ping was answered 0.09 s after the move, in both releases |
 | U43 | A batch's wait got 200, and none of its VMs was reached, once in 12 | 24 batches that each moved 900 VMs, at load averages of 129 to 168. Every op got 200, in 1.5 to 2.0 s, and all 100 probed VMs were reached |
 | | `TestDriftIsRepaired` and `TestPortsOutlastAnUpgradeAndTheWayBack` each failed once or twice at a load of over 150 | Nine of each, beside those of U11 |
 | | Six probes were dropped at a VM's old host during one move, 0.65 s after a web of cuts began | Script it |

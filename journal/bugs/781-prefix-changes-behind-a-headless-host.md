@@ -46,7 +46,14 @@ To let a tag or hearsay open that would let any host give a VM another's address
 
 Two VMs of one tenant on one host have the same tag once in 8,192 pairs. Neither then has one, and a kernel with no agent gives their packets out by its old prefixes. So it does for a sender that was cut off when that agent went.
 And so does a kernel that 87a1b11d has programmed, which nobody can change while its agent is away. Two cases of `TestEveryKindOfChangeInEveryStateOfAHost` are expected to fail by that.
-The server could refuse `despite_headless` for a host that is not known to have run level 12, though not a stop or a park. That was not tried.
+
+## Why a kernel with no agent cannot do better
+
+**The new member.** An agent ends, and a VM of its host then sends from a prefix. In one run a put has made that VM a member meanwhile, and in another none has. Its kernel has had the same input in both, and must drop the packet in the second.
+Nor can others keep that VM out. In a third run the agent programs its kernel, and ends before it confirms. Servers, reflectors and senders see the same as in the first, and there the member is owed its flows. So the wait gets 202.
+
+**The kernel of 87a1b11d.** It chooses by the tenant's id and the inner packet alone. Those are the same whether or not one of its two members has left, so it chooses the same VM.
+To refuse `despite_headless` would not mend that. A stop or a park must still be taken, and after a refused put the same VM would get the same packets.
 
 ## Test
 

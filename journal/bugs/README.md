@@ -448,7 +448,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1442](1442-stray-reset-is-believed.md) | one stray reset in 128 shortens a connection's life | fixed |
 | [1443](1443-staged-batch-runs-out-of-time.md) | on slow links, a batch that changes eight VMs' groups gets 504 | fixed |
 | [1444](1444-moved-server-takes-a-request-for-a-reply.md) | a server that has just moved takes a forbidden request for a reply | fixed |
-| [1460](1460-move-to-own-host.md) | a move of a VM to its own host, just as that agent goes away, cuts it off | partly fixed |
+| [1460](1460-move-to-own-host.md) | a move of a VM to its own host, just as that agent goes away, cuts it off | fixed |
 | [1461](1461-tunnel-fails-in-part.md) | a tunnel that fails between some hosts, or for large packets, is not noticed | fixed |
 | [1462](1462-parked-prefix-is-announced.md) | a prefix whose VMs are all parked is still announced | fixed |
 | [1463](1463-server-with-no-verdicts-misleads-a-host.md) | a server with no verdicts confirms a change of a prefix that a headless host cannot follow | fixed |
@@ -521,6 +521,13 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1801](1801-reply-judged-by-two-states.md) | each end of a reply is judged by another state | fixed |
 | [1802](1802-restore-reopens-a-deleted-group.md) | a restore gives a group that was deleted, or made again, the backup's wider rules | fixed |
 | [1860](1860-audit-chases-flood-a-host.md) | the audit's chases keep a slow host flooded | fixed |
+| [1820](1820-gateway-rejoins-a-prefix-of-standbys.md) | a gateway rejoins a prefix that was given to a plain standby alone | fixed |
+| [1821](1821-stop-after-a-restore-blocks-a-domain.md) | a domain cannot start a VM that was stopped after a restore | fixed |
+| [1822](1822-service-says-it-watched-what-it-missed.md) | an arrival that `perch libvirt` has missed twice undoes a park | fixed |
+| [1823](1823-qdisc-on-the-tunnel.md) | a qdisc on `perch0` drops tenants' packets, and nothing notices | fixed |
+| [1824](1824-replaced-vm-is-heard.md) | a stopped VM is still heard if its successor is started on its host, just as that agent goes | fixed |
+| [1825](1825-restarted-agent-sends-to-a-replaced-vm.md) | a restarted agent sends to a stopped VM for 5 s | fixed |
+| [1826](1826-host-with-no-agent-stays-down.md) | a host with no agent stays down after a cut, if the other agents have restarted | fixed |
 | [1900](1900-advertisement-changes-a-tests-mtu.md) | a router advertisement changes a test's MTU, and fails CI | fixed |
 | [1901](1901-vm-groups-undoes-a-rivals-untracked.md) | `perch vm groups` undoes a change of `untracked` that is made at the same moment | partly fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
