@@ -61,10 +61,9 @@ func Run(ctx context.Context, config Config) error {
 	groups := newGroupsFile(config.DataDir, config.Logger)
 	saving, stopSaving := context.WithCancel(context.WithoutCancel(ctx))
 	defer stopSaving()
-	tasks.Go(func() {
-		groups.run(saving)
-		groups.flush()
-	})
+	tasks.Go(func() { groups.runAndFlush(saving) })
+	told := newToldFile(config.DataDir, config.Logger)
+	tasks.Go(func() { told.runAndFlush(saving) })
 	var clusterLevel atomic.Uint32
 	tasks.Go(func() {
 		config.Node.KeepLabel(running, config.DataDir, func() level.Level { return level.Level(clusterLevel.Load()) }, config.Logger)
@@ -90,6 +89,8 @@ func Run(ctx context.Context, config Config) error {
 		SaveSummary:     summary.save,
 		Groups:          groups.load(),
 		SaveGroups:      groups.save,
+		Told:            told.load(),
+		SaveTold:        told.save,
 		ExpectFallbacks: endpoint.ExpectFallbacks,
 		SaveLevel:       func(l level.Level) { clusterLevel.Store(uint32(l)) },
 	}, poller)

@@ -66,8 +66,9 @@ func (f *savedFile[T]) run(ctx context.Context) {
 	}
 }
 
-// flush writes what run has left.
-func (f *savedFile[T]) flush() {
+// runAndFlush is run, and then writes what that has left.
+func (f *savedFile[T]) runAndFlush(ctx context.Context) {
+	f.run(ctx)
 	select {
 	case value := <-f.pending:
 		f.write(value)

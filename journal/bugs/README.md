@@ -520,7 +520,8 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1800](1800-answer-that-no-port-vouches-for.md) | a port with no flow drops an answer that its sender's host cannot call a reply | open |
 | [1801](1801-reply-judged-by-two-states.md) | each end of a reply is judged by another state | fixed |
 | [1802](1802-restore-reopens-a-deleted-group.md) | a restore gives a group that was deleted, or made again, the backup's wider rules | fixed |
-| [1860](1860-audit-chases-flood-a-host.md) | the audit's chases keep a slow host flooded | fixed |
+| [1803](1803-restore-returns-a-parked-vm-to-its-group.md) | a restore puts a VM back in the only group that it left while parked | fixed |
+| [1804](1804-restore-of-a-later-backup-reopens.md) | after the restore of an older backup, that of a later one reopens closed rules | fixed |
 | [1820](1820-gateway-rejoins-a-prefix-of-standbys.md) | a gateway rejoins a prefix that was given to a plain standby alone | fixed |
 | [1821](1821-stop-after-a-restore-blocks-a-domain.md) | a domain cannot start a VM that was stopped after a restore | fixed |
 | [1822](1822-service-says-it-watched-what-it-missed.md) | an arrival that `perch libvirt` has missed twice undoes a park | fixed |
@@ -528,6 +529,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1824](1824-replaced-vm-is-heard.md) | a stopped VM is still heard if its successor is started on its host, just as that agent goes | fixed |
 | [1825](1825-restarted-agent-sends-to-a-replaced-vm.md) | a restarted agent sends to a stopped VM for 5 s | fixed |
 | [1826](1826-host-with-no-agent-stays-down.md) | a host with no agent stays down after a cut, if the other agents have restarted | fixed |
+| [1860](1860-audit-chases-flood-a-host.md) | the audit's chases keep a slow host flooded | fixed |
 | [1900](1900-advertisement-changes-a-tests-mtu.md) | a router advertisement changes a test's MTU, and fails CI | fixed |
 | [1901](1901-vm-groups-undoes-a-rivals-untracked.md) | `perch vm groups` undoes a change of `untracked` that is made at the same moment | partly fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |

@@ -275,9 +275,15 @@ func TestASecondRestoreKeepsTheEdgesThatTheFirstLeftOut(t *testing.T) {
 // restoreOnceReflectorsAnswer makes control-2 of a backup, and returns what the command has printed.
 func (s *site) restoreOnceReflectorsAnswer(file string) (advice string) {
 	s.Helper()
+	return s.restoreAs(2, file)
+}
+
+// restoreAs makes the control server with a number, once the reflectors answer.
+func (s *site) restoreAs(n int, file string) (advice string) {
+	s.Helper()
 	s.eventually("the restore succeeds", func() bool {
 		var err error
-		advice, err = s.try("perch restore " + file + " --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2")
+		advice, err = s.try(fmt.Sprintf("perch restore %s --node-dir control-%[2]d --data-dir control-%[2]d-data --name control-%[2]d --address IP.%[2]d", file, n))
 		return err == nil
 	})
 	return advice

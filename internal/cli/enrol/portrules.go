@@ -16,7 +16,7 @@ import (
 const mostPortRulesPages = 1024
 
 // lostPortRules returns the rules of the groups, and of the VMs that have changed since a backup's seq, first as the reflector that has come furthest
-// knows them, and then as the others do. A reflector knows none if it has restarted since the servers were lost, or has the previous release.
+// knows them, and then as the others do. A reflector knows none if it has lost its disk since the servers were lost, or has the previous release.
 func lostPortRules(ctx context.Context, dialer session.Dialer, backup route.Seq, reflectors roster.Members) (rules []route.PortRules, known bool, _ error) {
 	var heard []route.PortRulesPage // each with all the rules of one reflector
 	for _, m := range reflectors {
@@ -38,5 +38,6 @@ func lostPortRules(ctx context.Context, dialer session.Dialer, backup route.Seq,
 	for _, h := range heard {
 		rules = append(rules, h.Rules...)
 	}
+	rules = slices.DeleteFunc(rules, func(r route.PortRules) bool { return r.AsOf < backup })
 	return rules, len(heard) > 0 && heard[0].Seq >= backup, nil
 }

@@ -188,9 +188,7 @@ func TestARestoreOpensNoGroupThatWasDeletedOrMadeAgain(t *testing.T) {
 	makeSame()
 	change("delete blue/early", "set blue/deleted out", "delete blue/deleted", "delete blue/remade", "set blue/remade out --wait")
 	s.stop("control-1")
-	must(0, s.daemons["reflector-1"].Process.Signal(syscall.SIGTERM))
-	must(0, s.daemons["reflector-1"].Wait())
-	s.again("reflector-1")
+	s.restartGently("reflector-1")
 	s.start("control-2", s.restoreOnceReflectorsAnswer("backup"), "")
 	s.awaitReflectors("control-2")
 	for name, letsIn := range map[string]bool{"early": true, "same": true, "remade": false, "deleted": false} {
@@ -198,4 +196,34 @@ func TestARestoreOpensNoGroupThatWasDeletedOrMadeAgain(t *testing.T) {
 			t.Errorf("after the restore, %s is %s", name, group)
 		}
 	}
+}
+
+// Bug 1804. The first backup lacks the group.
+func TestARestoreOfALaterBackupOpensNothingOnceEveryReflectorHasRestarted(t *testing.T) {
+	s := newSite(t)
+	s.found("")
+	s.join("reflector-1", 5, "")
+	s.awaitReflectors("control-1")
+	s.join("host-1", 11, "")
+	s.awaitHosts(1)
+	s.run("perch tenant create blue 10.0.0.0/16")
+	s.run("perch backup first")
+	s.run("perch group set blue/db in out")
+	s.run("perch backup second")
+	s.run("perch group set blue/db out --wait")
+	s.stop("control-1")
+	s.start("control-2", s.restoreOnceReflectorsAnswer("first"), "")
+	s.awaitHosts(1)
+	s.run("perch group set blue/other out --wait")
+	s.stop("control-2")
+	s.restartGently("reflector-1")
+	if said := s.restoreAs(3, "second"); !strings.Contains(said, "blue/db") {
+		t.Errorf("the restore has not narrowed the group: %s", said)
+	}
+}
+
+func (s *site) restartGently(name string) {
+	must(0, s.daemons[name].Process.Signal(syscall.SIGTERM))
+	must(0, s.daemons[name].Wait())
+	s.again(name)
 }

@@ -132,7 +132,7 @@ func Restore(ctx context.Context, c *backup.Contents, o Restoration) (Restored, 
 	case c.State.Level() < level.L11:
 		made.MayReopen = "the backup's level has no groups"
 	default:
-		made.KeptClosed = c.State.KeepClosed(slices.DeleteFunc(lostRules, func(r route.PortRules) bool { return r.AsOf < backupSeq }))
+		made.KeptClosed = c.State.KeepClosed(lostRules)
 	}
 	made.KeptTokens, made.RevokedTokens = c.State.EndTokens(keep, time.Now())
 	if doubt != nil {

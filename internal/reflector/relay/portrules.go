@@ -12,12 +12,15 @@ import (
 // portRulesPage bounds, in bytes, what one question of a restore holds up the reflector for.
 const portRulesPage = 256 << 10
 
-// A toldPage is one that a restore was given. That restore takes the VMs out of the RIB, and
-// if it is done again from the same backup, only these pages still have their rules.
-type toldPage struct {
-	epoch route.Epoch
-	rules []route.PortRules
+// A ToldPage is one that a restore was given. That restore takes VMs and groups out of the RIB,
+// and if another follows, only these pages still have their rules.
+type ToldPage struct {
+	Epoch route.Epoch
+	Rules []route.PortRules
 }
+
+// mostToldPages bounds those that are kept of earlier epochs.
+const mostToldPages = 512
 
 // PortRules answers a restore: first by RIB.PortRules, and then with what the last restore of each earlier epoch was told, newest first.
 func (r *Relay) PortRules(after route.Seq, from route.PortRulesCursor) route.PortRulesPage {
@@ -26,17 +29,21 @@ func (r *Relay) PortRules(after route.Seq, from route.PortRulesCursor) route.Por
 		return route.PortRulesPage{}
 	}
 	epoch := known.Intent().Epoch()
-	earlier := slices.DeleteFunc(slices.Clone(r.toldPages), func(p toldPage) bool { return p.epoch >= epoch })
+	earlier := slices.DeleteFunc(slices.Clone(r.toldPages), func(p ToldPage) bool { return p.Epoch >= epoch })
 	if from == (route.PortRulesCursor{}) {
+		earlier = earlier[max(0, len(earlier)-mostToldPages):]
 		r.toldPages = earlier
 	}
 
 	page := route.PortRulesPage{Seq: known.Intent()}
 	if from.Earlier == 0 {
 		page = known.PortRules(after, from, portRulesPage)
-		r.toldPages = append(r.toldPages, toldPage{epoch, page.Rules})
+		r.toldPages = append(r.toldPages, ToldPage{epoch, page.Rules})
+		if page.Next == (route.PortRulesCursor{}) && r.SaveTold != nil {
+			r.SaveTold(slices.Clone(r.toldPages))
+		}
 	} else if i := len(earlier) - from.Earlier; 0 <= i && i < len(earlier) {
-		page.Rules = earlier[i].rules
+		page.Rules = earlier[i].Rules
 	}
 	if page.Next == (route.PortRulesCursor{}) && from.Earlier < len(earlier) {
 		page.Next.Earlier = from.Earlier + 1

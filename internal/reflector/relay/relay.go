@@ -68,6 +68,9 @@ type Config struct {
 	// SaveGroups and Groups are the same for rib.LastGroups.
 	SaveGroups func(*wire.Image)
 	Groups     *wire.Image
+	// SaveTold and Told are the same for what restores have been told.
+	SaveTold func([]ToldPage)
+	Told     []ToldPage
 	// SaveLevel, if not nil, is told the cluster's level whenever there is news of it. It must neither wait nor call back.
 	SaveLevel func(level.Level)
 	// ExpectFallbacks, if not nil, is told how many hosts have lost their edges for this reflector. It must neither wait nor call back.
@@ -125,7 +128,7 @@ type Relay struct {
 	queries     queries
 	nextBeat    time.Duration
 
-	toldPages []toldPage // oldest first
+	toldPages []ToldPage // oldest first
 }
 
 // Counters count routes, once for each receiver, and faults.
@@ -179,6 +182,7 @@ func New(config Config, now time.Duration) *Relay {
 	r.rosterFrame = wire.Encode(&wire.Roster{Roster: config.Roster})
 	r.history = newHistory(config)
 	r.barriers = upstream.NewBarriers()
+	r.toldPages = config.Told
 	if config.Groups != nil {
 		r.lastGroups.recalled = rib.OfLastGroups(config.Groups)
 		r.Groups = nil

@@ -90,3 +90,18 @@ func TestAHostThatIsBroughtANewGroupIsBroughtItsEditsToo(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1803.
+func TestAVMThatLeavesItsLastGroupOnNoHostIsRemembered(t *testing.T) {
+	for how, c := range map[string]route.Change{"parked": {}, "started again": {To: 1, Started: 4}} {
+		r, image := withGroupedVM(2)
+		c.Key = image.Away[0].Key
+		r.Extend(route.Change{Seq: 3, Key: c.Key, From: 1, Port: 2, Groups: 1}, 0)
+		c.Seq = 4
+		c.Port = 2
+		r.Extend(c, 0)
+		if vms := r.LastGroups().Away; len(vms) != 1 || vms[0].Groups != 0 {
+			t.Errorf("of a VM that is %s, the reflector would save %+v", how, vms)
+		}
+	}
+}

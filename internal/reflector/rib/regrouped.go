@@ -24,8 +24,13 @@ func placedOf(vm route.VM) placed {
 	return placed{vm.Key, vm.Seq, vm.Port, vm.MAC, vm.Groups, vm.Started}
 }
 
+// mayBeRegrouped is for a VM whose earlier groups are not known. One that is in none may have left a group that a rule names.
+func (r *RIB) mayBeRegrouped(vm route.Key, groups route.Groups) bool {
+	return groups != 0 || r.security[vm.Tenant()] != nil
+}
+
 // note takes a change, and what its VM's host had been given before.
-func (g *regrouped) note(c route.Change, before placed) {
+func (g *regrouped) note(c route.Change, before placed, mayBeRegrouped bool) {
 	if c.Object != nil {
 		if _, isSet := c.Object.GroupSet(); isSet {
 			g.changed = c.Seq
@@ -34,7 +39,7 @@ func (g *regrouped) note(c route.Change, before placed) {
 	last, known := g.byPort[c.Port]
 	mayDiffer := c.Groups != before.groups
 	if c.From == 0 { // it was parked, or it starts, maybe with another VM's port
-		mayDiffer = c.Groups != 0 && (c.To == 0 || c.Started != 0)
+		mayDiffer = mayBeRegrouped && (c.To == 0 || c.Started != 0)
 	}
 	if c.Port == 0 || !known && !mayDiffer {
 		return
@@ -104,12 +109,12 @@ func (r *RIB) Inherit(earlier *RIB, image *wire.Image) {
 	}
 	for _, c := range image.History {
 		if c.From == c.To {
-			r.regrouped.note(c, placed{})
+			r.regrouped.note(c, placed{}, r.mayBeRegrouped(c.Key, c.Groups))
 		}
 	}
 	for _, vms := range [][]route.VM{image.Home, image.Away} {
 		for _, vm := range vms {
-			if _, known := r.regrouped.byPort[vm.Port]; known || inherited[vm.Port].port != 0 || vm.Host == 0 && vm.Groups != 0 {
+			if _, known := r.regrouped.byPort[vm.Port]; known || inherited[vm.Port].port != 0 || vm.Host == 0 && r.mayBeRegrouped(vm.Key, vm.Groups) {
 				r.regrouped.put(placedOf(vm))
 			}
 		}

@@ -128,7 +128,7 @@ func (r *RIB) Extend(c route.Change, now time.Duration) {
 		to.note(c, wire.Run)
 	}
 	r.noteStop(c)
-	r.regrouped.note(c, before)
+	r.regrouped.note(c, before, r.mayBeRegrouped(c.Key, c.Groups))
 	if c.Object != nil {
 		r.index(*c.Object)
 	}
