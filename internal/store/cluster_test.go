@@ -112,8 +112,10 @@ type cluster struct {
 	unchecked            sync.Map               // the names of the servers that have not passed their check for a rollback
 	barred               sync.Map               // the pairs of which the first cannot dial the second
 	dialled              sync.Map               // each connection that a proxy has taken, and the pair at its ends
+	deaf                 sync.Map               // those of them that carry nothing any more
 	speaks               sync.Map               // what a reflector answers to [witness.Serves], if that is unusual
 	unreadable           map[string]string      // by server, from its next start: see history
+	witnessWaits         witnessWaits           // for Config
 	log                  *logbook
 	claim                func(dir string) error
 
@@ -245,7 +247,7 @@ func (c *cluster) start(names ...string) {
 			}
 			lost := func() (epoch uint64, lost bool) { return 0, c.halted.Load() || n.history.halted() }
 			withhold := func(uint64) { n.shown.CompareAndSwap(nil, new(n.history.list())) }
-			n.Store = must(Open(Config{Dir: c.path(name), Claim: c.claim, Endpoint: ep, Rosters: n.dir, Authority: c.authority, Lost: lost, Lineage: n.history, Checked: checked, Withhold: withhold, OnceShown: c.onceShown, Logger: logger}, n.history))
+			n.Store = must(Open(Config{Dir: c.path(name), Claim: c.claim, Endpoint: ep, Rosters: n.dir, Authority: c.authority, Lost: lost, Lineage: n.history, Checked: checked, Withhold: withhold, OnceShown: c.onceShown, Logger: logger, witnessWaits: c.witnessWaits}, n.history))
 			n.stop = func() { ep.Close(); n.Close() }
 		}
 		c.mu.Lock()

@@ -2,6 +2,7 @@ package store
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/kestrel-mobile/perch/internal/store/guard"
@@ -26,8 +27,8 @@ type echoState struct {
 	aliveAt guard.Position
 	// overdue is true while an echo has been unanswered for too long. Nothing waits for the witness meanwhile.
 	overdue bool
-	// ignored is true while an echo is unanswered, although the witness has answered a new dial.
-	ignored bool
+	// underWay is true while an echo is neither answered nor overdue. The witness is then awaited even if its link goes down.
+	underWay bool
 }
 
 // echoFarWitnesses is for an entry that is about to be appended. Echoes that take long then travel while it is committed.
@@ -41,7 +42,7 @@ func (no *notary) echoFarWitnesses() {
 func (no *notary) allEchoed(c *council, at guard.Position) bool {
 	for w, l := range c.witnesses {
 		echo := no.echoes[l]
-		isAwaited := echo.ignored || l.Up() && !echo.overdue && !covers(echo.aliveAt, at)
+		isAwaited := (echo.underWay || l.Up()) && !echo.overdue && !covers(echo.aliveAt, at)
 		if isAwaited && c.Witnesses[w] != guard.Out {
 			return false
 		}
@@ -70,31 +71,31 @@ func (no *notary) echo(ctx context.Context, l *link.Link) {
 }
 
 func (no *notary) awaitEcho(ctx context.Context, l *link.Link) error {
+	no.mu.Lock()
+	no.echoes[l] = echoState{aliveAt: no.echoes[l].aliveAt, underWay: true}
+	no.mu.Unlock()
 	pending, end := context.WithCancel(ctx)
 	done := make(chan error, 1)
 	go func() {
 		done <- l.Echo()
 		end()
 	}()
-	if sleep(pending, echoWait+2*l.RoundTrip()) && no.answersAfresh(pending, l) {
-		no.mu.update(func() { no.echoes[l] = echoState{ignored: true} })
-		select {
-		case err := <-done:
-			if err != nil { // the link has timed out, and is about to dial again
-				no.mu.update(func() { no.doubt(l, time.Now()) })
-			}
-			return err
-		case <-time.After(longestProbation + silence):
-		}
+	if sleep(pending, no.waits.echo+2*l.RoundTrip()) && no.answersAfresh(pending, l) {
+		sleep(pending, no.waits.probation+silence) // the link times out sooner
 	}
 	if pending.Err() == nil {
 		no.mu.update(func() { no.echoes[l] = echoState{overdue: true} })
+		return <-done
 	}
-	return <-done
+	err := <-done
+	if err != nil && !errors.Is(err, link.ErrDown) { // the connection has ended, and the witness was not found to be silent
+		no.mu.update(func() { no.doubt(l, time.Now()) })
+	}
+	return err
 }
 
 func (no *notary) answersAfresh(ctx context.Context, l *link.Link) bool {
-	ctx, cancel := context.WithTimeout(ctx, freshDialWait+3*l.RoundTrip())
+	ctx, cancel := context.WithTimeout(ctx, no.waits.freshDial+3*l.RoundTrip())
 	defer cancel()
 	return no.node.store.mesh.AnswersAfresh(ctx, l)
 }

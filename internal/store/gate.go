@@ -103,7 +103,7 @@ func (g *gate) witness(ctx context.Context, index uint64) {
 		return
 	}
 	if g.votes {
-		g.node.notary.hearOut(ctx, g.council, g.term, asked.Add(vetoWait+g.node.store.RoundTrip()))
+		g.node.notary.hearOut(ctx, g.council, g.term, asked.Add(g.node.notary.waits.veto+g.node.store.RoundTrip()))
 		if g.node.forks.vetoed() {
 			return
 		}

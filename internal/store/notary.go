@@ -17,6 +17,7 @@ import (
 type notary struct {
 	node   *node
 	prover witness.Prover
+	waits  witnessWaits
 
 	mu      monitor
 	wanted  guard.Mark                // a majority has promised it; covers all that was ever sent
@@ -39,7 +40,7 @@ type notary struct {
 }
 
 func newNotary(n *node) *notary {
-	return &notary{node: n, noted: map[*link.Link]guard.Mark{}, revised: map[*link.Link]uint64{}, edited: map[*link.Link]uint64{}, heard: map[*link.Link]uint64{},
+	return &notary{node: n, waits: n.store.witnessWaits, noted: map[*link.Link]guard.Mark{}, revised: map[*link.Link]uint64{}, edited: map[*link.Link]uint64{}, heard: map[*link.Link]uint64{},
 		compared: map[*link.Link]time.Time{}, doubts: map[*link.Link]time.Time{}, echoes: map[*link.Link]echoState{}}
 }
 

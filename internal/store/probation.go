@@ -18,17 +18,23 @@ import (
 // longestProbation is how long a witness that does not answer can hold up a member with a new connection.
 const longestProbation = redial
 
+// witnessWaits has the times after which a witness that may know of a lost write is taken to be silent.
+type witnessWaits struct{ veto, echo, freshDial, probation time.Duration }
+
+var usualWitnessWaits = witnessWaits{veto: vetoWait, echo: echoWait, freshDial: freshDialWait, probation: longestProbation}
+
 // counts reports whether a member's word may be relied on. If not, the witnesses are asked again shortly,
 // which also has every waiter look again. The caller holds mu.
 func (no *notary) counts(c *council, member *link.Link) bool {
 	connected := member.ConnectedAt()
 	for w, l := range c.witnesses {
-		unaskedSince := func(t time.Time) bool { return time.Since(t) < longestProbation && no.compared[l].Before(t) }
-		if l == member || !unaskedSince(connected) && !unaskedSince(no.doubtedSince(l)) {
+		if l == member {
 			continue
 		}
+		unaskedSince := func(t time.Time) bool { return time.Since(t) < no.waits.probation && no.compared[l].Before(t) }
+		mustBeAsked := unaskedSince(no.doubtedSince(l)) || unaskedSince(connected) && !slices.Contains(c.stalled, l.Name)
 		// A link that has just gone down may only be dialling again.
-		if c.Witnesses[w] != guard.Out && l.UpWithin(redial) && !slices.Contains(c.stalled, l.Name) {
+		if mustBeAsked && c.Witnesses[w] != guard.Out && l.UpWithin(no.waits.probation) {
 			no.askAgainSoon()
 			return false
 		}
@@ -36,10 +42,12 @@ func (no *notary) counts(c *council, member *link.Link) bool {
 	return true
 }
 
-// doubt records that a witness's connection has died while the witness ran. That counts only once
+// doubt records that a witness's connection has died while the witness ran. Until it has answered, that counts only once
 // in three probations, or one witness whose connections keep dying would stop all writes. The caller holds mu.
 func (no *notary) doubt(l *link.Link, at time.Time) {
-	if at.After(no.doubts[l].Add(3 * longestProbation)) {
+	last := no.doubts[l]
+	hasAnswered := no.compared[l].After(last)
+	if hasAnswered && at.After(last) || at.After(last.Add(3*no.waits.probation)) {
 		no.doubts[l] = at
 	}
 }

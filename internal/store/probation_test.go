@@ -1,8 +1,16 @@
 package store
 
 import (
+	"context"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"github.com/kestrel-mobile/perch/internal/node/pki"
+	"github.com/kestrel-mobile/perch/internal/store/link"
+	"github.com/kestrel-mobile/perch/internal/store/witness"
+	"github.com/kestrel-mobile/perch/internal/transport/session"
 )
 
 // Bug 130. The leader is resumed, and so has to dial everybody again. r1 has the only note of the lost write, and is the last to be reached.
@@ -30,64 +38,105 @@ func TestAResumedLeaderWaitsForAWitnessThatIsLate(t *testing.T) {
 	}
 }
 
-// Bug 130. All but r1 are resumed together, and so keep their connections. The leader finds out that the one to r1 is dead
-// only when it uses it, and the reset takes a moment.
+// longWaits are never over, so no crowded machine makes a witness pass for silent.
+var longWaits = witnessWaits{veto: time.Hour, echo: time.Hour, freshDial: time.Hour, probation: time.Hour}
+
+// resumeAllButR1 returns a cluster in which only r1 knows of a lost write. The others have kept their connections.
+// The leader's to r1 carries nothing any more. beforeSnapshot is the last thing that happened in the life that is kept.
+func resumeAllButR1(t *testing.T, servers int, waits witnessWaits, beforeSnapshot func(c *cluster, leader string)) (*cluster, string) {
+	c := planCluster(t, servers, 3)
+	c.witnessWaits = waits
+	c.start(c.everyone()...)
+	c.write("c1", "first")
+	c.settle()
+	leader, _ := c.roles()
+	beforeSnapshot(c, leader)
+	s := c.node(leader)
+	n := s.running()
+	c.until("no witness is on probation", func() bool {
+		council := s.convene(s.Roster())
+		n.notary.mu.Lock()
+		defer n.notary.mu.Unlock()
+		isOnProbation := func(l *link.Link) bool { return !l.Direct().Up() || !n.notary.counts(council, l) }
+		return !s.IsLeader() || !slices.ContainsFunc(council.witnesses, isOnProbation)
+	})
+
+	// The lost life has a connection of its own.
+	ep := must(session.Listen(addressOf("l1")+":0", s.credentials))
+	defer ep.Close()
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	protocols := map[pki.Role]string{pki.Control: Protocol, pki.Reflector: witness.Protocol}
+	r1 := link.NewMesh(ctx, ep, s.dir, protocols, quiet).To(pki.Reflector, s.mesh.Named("r1").Member)
+	c.until("the lost life reaches r1", r1.Up)
+	for _, conn := range c.connections(leader, "r1") {
+		c.deaf.Store(conn, true)
+	}
+	mark := c.loseLife(n.disk.current(), "precious").mark
+	led := n.leads(mark.Last.Term)
+	var reply witness.Reply
+	c.until("r1 has been told of the write", func() bool {
+		var err error
+		reply, err = witness.Call(ctx, r1, witness.Request{Mark: mark, Proof: witness.Prove(c.authority, mark)})
+		return err == nil
+	})
+	if !led || reply.Mark != mark { // an election has come between, so no such write can have been confirmed
+		c.kill(c.everyone()...)
+		return resumeAllButR1(t, servers, waits, beforeSnapshot)
+	}
+	return c, leader
+}
+
+// expectR1ToStopAWrite calls meanwhile once the other witnesses have had time to confirm the write.
+func (c *cluster) expectR1ToStopAWrite(leader string, meanwhile func()) {
+	c.Helper()
+	defer time.AfterFunc(silence, meanwhile).Stop()
+	c.until("a server has learnt of the lost write", func() bool {
+		if _, err := c.propose(leader, "older"); err == nil {
+			c.Fatal("a write was confirmed on the older history")
+		}
+		return slices.ContainsFunc(c.controls, func(name string) bool {
+			n := c.node(name).running()
+			return c.node(name).history.halted() || n != nil && n.forks.lacking().Index > 0
+		})
+	})
+}
+
+// Bug 130. The leader finds out that its connection to r1 is dead only when it uses it, and the reset takes a moment.
+// Bug 1840 is the same, just after another reset.
 func TestAResumedLeaderWaitsForAWitnessThatResetsItsConnection(t *testing.T) {
 	t.Parallel()
-	// Each size is tried again until a run has been in time to be judged.
-	for sizes, tries := []int{1, 3}, 0; len(sizes) > 0; tries++ {
-		if tries == 12 {
-			t.Fatal("the witness was never in time")
-		}
-		servers := sizes[0]
-		c := newCluster(t, servers, 3)
-		leader, _ := c.roles()
-		time.Sleep(longestProbation)
-		c.settle()
-		c.loseLife(c.node(leader).running().disk.current(), "precious").note(leader, "r2", "r3")
-
-		c.cut(leader, "r1")
-		resumed := time.Now()
-		reset := make(chan time.Duration, 1)
-		time.AfterFunc(echoWait/2, func() {
-			c.heal()
+	for name, beforeSnapshot := range map[string]func(*cluster, string){
+		"once": func(*cluster, string) {},
+		"again": func(c *cluster, leader string) {
+			l, began := c.node(leader).mesh.Named("r1"), time.Now()
 			c.breakConnections(leader, "r1")
-			for l := c.node(leader).mesh.Named("r1"); l.ResetAt().Before(resumed) && time.Since(resumed) < echoWait; {
-				time.Sleep(time.Millisecond)
-			}
-			reset <- time.Since(resumed)
-		})
-		_, err := c.propose(leader, "older")
-		// A busy machine can make the witness later than is waited for.
-		inTime := time.Since(resumed) < longestProbation
-		inTime = <-reset < echoWait && inTime
-		if err == nil && !inTime {
-			continue
-		}
-		sizes = sizes[1:]
-		if err == nil {
-			t.Errorf("with %d servers, a write was confirmed on the older history", servers)
+			c.until("r1 has been dialled again", func() bool { return l.ConnectedAt().After(began) })
+		},
+	} {
+		for _, servers := range []int{1, 3} {
+			t.Run(fmt.Sprint(name, ", of ", servers), func(t *testing.T) {
+				t.Parallel()
+				c, leader := resumeAllButR1(t, servers, longWaits, beforeSnapshot)
+				c.expectR1ToStopAWrite(leader, func() { c.breakConnections(leader, "r1") })
+			})
 		}
 	}
 }
 
 // Bug 130. As above, but r1's kernel still has the old connection, and ignores what comes on it.
-// A busy machine can make r1's handshake later than is waited for, so it takes three failures in a row.
+// In bug 1841 the link times out before r1 has answered a new dial.
 func TestAResumedLeaderWaitsForAWitnessThatIgnoresItsConnection(t *testing.T) {
-	for range 3 {
-		c := newCluster(t, 1, 3)
-		c.settle()
-		time.Sleep(longestProbation)
-		c.loseLife(c.node("c1").running().disk.current(), "precious").note("c1", "r2", "r3")
-		c.cut("c1", "r1")
-		go c.node("c1").mesh.Named("r1").Echo() // the connection that carries something during a cut stays dead
-		time.Sleep(echoWait)
-		c.heal()
-		if _, err := c.propose("c1", "older"); err != nil {
-			return
-		}
+	t.Parallel()
+	for name, echo := range map[string]time.Duration{"a new dial is answered": echoWait, "the link times out first": longWaits.echo} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			waits := longWaits
+			waits.echo = echo
+			c, leader := resumeAllButR1(t, 1, waits, func(*cluster, string) {})
+			c.expectR1ToStopAWrite(leader, func() {})
+		})
 	}
-	t.Error("a write was confirmed on the older history")
 }
 
 func TestAWitnessWhoseConnectionsKeepDyingStopsNoWrites(t *testing.T) {
@@ -105,6 +154,23 @@ func TestAWitnessWhoseConnectionsKeepDyingStopsNoWrites(t *testing.T) {
 	time.Sleep(silence)
 	c.write("c1", "first")
 	c.write("c1", "second")
+}
+
+// Each of these resets begins a probation.
+func TestAWitnessWhoseConnectionDiesAfterEachAnswerStopsNoWrites(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 3)
+	no, l := c.node("c1").running().notary, c.node("c1").mesh.Named("r1")
+	go func() {
+		var broken time.Time
+		for no.mu.await(t.Context(), func() bool { return no.compared[l].After(broken) }) {
+			broken = time.Now()
+			c.breakConnections("c1", "r1")
+		}
+	}()
+	for range 5 {
+		c.write("c1", "more")
+	}
 }
 
 // Bug 130. The servers that lack the write meet again, and reach r1 only half a second later.

@@ -34,11 +34,18 @@ func (c *cluster) bar(name string, outward bool) {
 
 // breakConnections closes the connections that a node has dialled to the others named.
 func (c *cluster) breakConnections(name string, to ...string) {
+	for _, conn := range c.connections(name, to...) {
+		conn.Close()
+	}
+}
+
+func (c *cluster) connections(name string, to ...string) (conns []net.Conn) {
 	for conn, ends := range c.dialled.Range {
 		if pair := ends.([2]string); pair[0] == name && slices.Contains(to, pair[1]) {
-			conn.(net.Conn).Close()
+			conns = append(conns, conn.(net.Conn))
 		}
 	}
+	return conns
 }
 
 func (c *cluster) heal() {
@@ -73,7 +80,7 @@ func (c *cluster) members(names ...string) (members roster.Members) {
 }
 
 func (c *cluster) proxy(listener net.Listener, name string) {
-	forward := func(pair [2]string, to, from net.Conn) {
+	forward := func(pair [2]string, dialled, to, from net.Conn) {
 		if pair[0][1:] != pair[1][1:] && c.roundTrip.Load() > 0 {
 			to = c.delayed(to)
 		}
@@ -83,7 +90,7 @@ func (c *cluster) proxy(listener net.Listener, name string) {
 			c.mu.Lock()
 			cut := c.cuts[pair]
 			c.mu.Unlock()
-			if cut { // for good, like a connection deep in TCP's back-off
+			if _, isDeaf := c.deaf.Load(dialled); cut || isDeaf { // for good, like a connection deep in TCP's back-off
 				<-c.Context().Done()
 				return
 			}
@@ -108,8 +115,8 @@ func (c *cluster) proxy(listener net.Listener, name string) {
 			from.Close()
 		} else if to, err := net.Dial("tcp", addr); err == nil {
 			c.dialled.Store(from, pair)
-			go forward(pair, to, from)
-			go forward(pair, from, to)
+			go forward(pair, from, to, from)
+			go forward(pair, from, from, to)
 		} else {
 			from.Close()
 		}

@@ -89,6 +89,8 @@ type Config struct {
 	// Await, if not nil, answers another server's [Store.AwaitAtLeader].
 	Await  func(ctx context.Context, what []byte) bool
 	Logger *slog.Logger
+
+	witnessWaits witnessWaits // zero, but in tests
 }
 
 // Store is one server's part of the cluster.
@@ -106,6 +108,8 @@ type Store struct {
 	await     func(context.Context, []byte) bool
 	findToken func(hash [32]byte) []byte
 	mesh      *link.Mesh
+
+	witnessWaits witnessWaits
 
 	authority   *pki.Authority
 	credentials *pki.Credentials
@@ -165,6 +169,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 	s.ctx, s.close = context.WithCancelCause(context.Background())
 	s.machine = newReplica(machine, s.publish, s.close)
 	s.acknowledger.store, s.acknowledger.needsNote, s.withoutNote.store = s, true, s
+	s.witnessWaits = cmp.Or(cfg.witnessWaits, usualWitnessWaits)
 	s.hadWitnesses.Store(new(time.Now()))
 	s.stalled.Store(new([]string))
 	s.leader.set(leadership{})
