@@ -23,7 +23,7 @@ func TestAFollowersOverrideWithNoReflectorLetsEveryServerRead(t *testing.T) {
 	everyRead(ErrUnvouched)
 	_, followers := c.roles()
 	c.awaitOutOfReach(followers[0], "r1")
-	c.node(followers[0]).waivers.names.Store("r1", true) // as its override does; a real one would leave to chance who leads
+	c.node(followers[0]).waivers.names.Store("r1", time.Now()) // as its override does; a real one would leave to chance who leads
 	everyRead(nil)
 }
 

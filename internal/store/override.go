@@ -126,24 +126,61 @@ func (f finding) canElect(self string) bool {
 // waivers has the reflectors that an override does without, for as long as they stay away.
 // Without that nothing could be committed, not even their replacement. While all are waived, no other write is confirmed.
 type waivers struct {
-	names sync.Map
+	names sync.Map      // each with the time from which it is waived
 	ended atomic.Uint64 // counts those that have returned: a gate that was made without one must not outlast that
 }
 
 func (w *waivers) grant(f finding) {
 	for _, m := range f.members.RemovedReflectors { // the log that is kept may still name them
-		w.names.Store(m.Name, true)
+		w.names.Store(m.Name, time.Now())
 	}
 	if answered := func(i int) bool { return f.FromWitnesses[i] != guard.Silent }; !f.Witnessed(answered) {
 		for i, m := range f.members.Reflectors {
 			if !answered(i) {
-				w.names.Store(m.Name, true)
+				w.names.Store(m.Name, time.Now())
 			}
 		}
 	}
 }
 
-// DoesWithoutReflectors reports whether this server was overridden, and no reflector has answered since.
+func (w *waivers) list() (names []string) {
+	for name := range w.names.Range {
+		names = append(names, name.(string))
+	}
+	return names
+}
+
+// followOverrides takes on the waivers of an override that brings this server into a new epoch. A server that has
+// kept running takes no override itself. But it may have the longest log, and nobody else could then be elected.
+func (s *Store) followOverrides() {
+	var followed *uint64 // the epoch in which this process first took part, or the latest in which it has had a leader
+	for sleep(s.ctx, watchEvery) {
+		n := s.running()
+		if n == nil {
+			continue
+		}
+		epoch := EpochOf(n.disk.current().Term)
+		followed = cmp.Or(followed, &epoch)
+		if epoch <= *followed {
+			continue
+		}
+		if EpochOf(s.leader.get().term) == epoch {
+			followed = &epoch
+		}
+		asked := time.Now()
+		poll(s.ctx, s.convene(s.Roster()).servers, func(_ int, status Status) bool {
+			if EpochOf(status.Term) != epoch {
+				return false
+			}
+			for _, name := range status.Waived {
+				s.waivers.names.LoadOrStore(name, asked)
+			}
+			return len(status.Waived) > 0
+		})
+	}
+}
+
+// DoesWithoutReflectors reports whether this server has taken or followed an override, and no reflector has answered since.
 func (s *Store) DoesWithoutReflectors() bool {
 	reflectors := s.Roster().Reflectors.Counted()
 	return len(reflectors) > 0 && !slices.ContainsFunc(reflectors, func(m roster.Member) bool {
@@ -179,7 +216,7 @@ func (w restoreWatch) Offer(r roster.Roster) error {
 
 // seat returns how far a reflector counts.
 func (w *waivers) seat(m roster.Member, l *link.Link) guard.Seat {
-	if _, waived := w.names.Load(m.Name); waived && !l.Up() {
+	if since, waived := w.names.Load(m.Name); waived && !l.UpWithin(time.Since(since.(time.Time))) {
 		return guard.Out
 	}
 	w.end(m.Name)

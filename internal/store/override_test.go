@@ -561,3 +561,28 @@ func TestASecondOverrideAtOnceDoesNotPassForTaken(t *testing.T) {
 		t.Errorf("the first override got %v, and the second %v", first, second)
 	}
 }
+
+// Bug 1842. The leader has kept running, so it takes no override. It may have the longer log, and then only it can be elected.
+func TestAServerThatKeptRunningDoesWithoutTheReflectorsThatAnOverrideGaveUp(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 3, 3)
+	leader, followers := c.roles()
+	c.kill(followers[0])
+	c.write(leader, "before")
+	c.kill(followers[1], "r2", "r3")
+	c.start(followers[0])
+	c.override("cannot tell", followers[0])
+	c.write(followers[0], "overridden")
+	c.write(leader, "running")
+	c.controls = []string{leader, followers[0]}
+	c.expectOneHistory("before", "overridden", "running")
+
+	c.start("r2", "r3")
+	c.settle()
+	c.kill("r2", "r3")
+	for _, name := range c.controls {
+		if _, err := c.propose(name, "unnoted"); err == nil {
+			t.Errorf("%s still does without reflectors that had returned", name)
+		}
+	}
+}

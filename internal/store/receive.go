@@ -38,6 +38,8 @@ type Status struct {
 	Round Prospect
 	// DoesWithoutReflectors is [Store.DoesWithoutReflectors]. An earlier release does not say.
 	DoesWithoutReflectors bool
+	// Waived names the reflectors that it does without: see [waivers]. An earlier release does not say.
+	Waived []string
 }
 
 // Reply is Raft's response, and the run that gave it.
@@ -113,6 +115,7 @@ func (v service) Status(survey bool, status *Status) error {
 	}
 	status.Waiting = *v.store.waiting.Load()
 	status.DoesWithoutReflectors = v.store.DoesWithoutReflectors()
+	status.Waived = v.store.waivers.list()
 	status.Doubted, status.DiskHangs, status.Disk = n.disk.doubted.Load(), n.disk.hangs(), n.disk.took.latest()
 	mark, seating := n.disk.seated() // read last: it must be at least as new as Whole and Doubted
 	if survey {

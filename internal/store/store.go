@@ -193,6 +193,7 @@ func Open(cfg Config, machine Machine) (*Store, error) {
 	}
 	s.workers.Go(func() { s.run(first) })
 	s.workers.Go(s.findLeader)
+	s.workers.Go(s.followOverrides)
 	s.workers.Go(s.watchWaitingPeers)
 	s.workers.Go(s.watchWitnesses)
 	s.workers.Go(s.watchNotes)
