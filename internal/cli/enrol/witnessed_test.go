@@ -86,6 +86,9 @@ func TestWithNoReflectorNoVMIsReadAndTheClusterCanBeMended(t *testing.T) {
 	if _, err := viewer.On(0).Search(t.Context(), "web"); api.CodeOf(err) != api.CodeNoMajority {
 		t.Errorf("a search by a token that no reflector had vouched for got the error %v", err)
 	}
+	if _, err := c.client.On(0).RemoveMember(t.Context(), "control-1"); api.CodeOf(err) != api.CodeNoMajority {
+		t.Errorf("a control server's removal, by a token that no reflector had vouched for, got the error %v", err)
+	}
 	_, _, err = c.client.CreateToken(t.Context(), "next", api.Grant{Role: api.Invited, Joins: "reflector", TTLSeconds: 60})
 	must(0, err)
 	c.do(lab.Restart, "reflectors")

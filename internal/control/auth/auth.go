@@ -80,6 +80,14 @@ func (a *Authenticator) Confirm(ctx context.Context, caller *intent.Token) *api.
 	return a.Recheck(caller)
 }
 
+// ConfirmVouched is Confirm with a reflector's word that the servers have not all forgotten a revocation.
+func (a *Authenticator) ConfirmVouched(ctx context.Context, caller *intent.Token) *api.Problem {
+	if err := a.replica.VouchedBarrier(ctx); err != nil {
+		return replica.ReadFailure(err)
+	}
+	return a.Recheck(caller)
+}
+
 // ReadAs reads the state, provided that the caller's token is good in that very state.
 // Since any earlier check its tenant may have been deleted, and the name given to another.
 func (a *Authenticator) ReadAs(caller *intent.Token, read func(*intent.State) *api.Problem) (problem *api.Problem) {

@@ -39,10 +39,7 @@ func (r reader) confirm(ctx context.Context) error {
 
 // confirmLatest is confirm for a linearizable read, for which a reflector must vouch too.
 func (r reader) confirmLatest(ctx context.Context) error {
-	if err := r.replica.VouchedBarrier(ctx); err != nil {
-		return failure(replica.ReadFailure(err))
-	}
-	return failure(r.auth.Recheck(callerOf(ctx)))
+	return failure(r.auth.ConfirmVouched(ctx, callerOf(ctx)))
 }
 
 // readAsCaller reads the state, provided that the caller's token is good in it.
