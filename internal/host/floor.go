@@ -26,9 +26,11 @@ const (
 	ownerAt, inUseAt, slotsAt = 8, 16, 24
 	listedAt                  = inUseAt + 1
 	// keptBranches are the latest. Without the others, a host only hangs up on a reflector that is so far behind.
-	keptBranches = 60
-	slotSize     = 8 * (8 + 4*keptBranches)
-	floorSize    = slotsAt + 2*slotSize
+	keptBranches = 59
+	// anchorAt is where 87a1b11d has one more branch. If that is read as an anchor it has no proof, and is ignored.
+	anchorAt  = 8 * (8 + 4*keptBranches)
+	slotSize  = anchorAt + 8*4
+	floorSize = slotsAt + 2*slotSize
 )
 
 // DefaultRunDir returns a directory in memory that is this host's alone.
@@ -130,9 +132,11 @@ func (f floorFile) history() (l route.Lineage) {
 		return word
 	}
 	l.Checkpoint = route.Checkpoint{Seq: route.Seq(next()), Edits: route.Seq(next()), Branch: next(), Term: next(), LastHost: route.HostID(next()), Sum: uint32(next()), Proof: next()}
-	for range min(next(), keptBranches) {
+	for range min(next(), keptBranches+1) {
 		l.Branches = append(l.Branches, route.Branch{ID: next(), Term: next(), Span: next(), After: route.Seq(next())})
 	}
+	slot = f.slot(f[inUseAt])[anchorAt:]
+	l.Anchor = route.Anchor{Sum: uint32(next()), Proof: next()}
 	return l
 }
 
@@ -148,5 +152,7 @@ func (f floorFile) setHistory(l route.Lineage) {
 	for _, b := range branches {
 		put(b.ID, b.Term, b.Span, uint64(b.After))
 	}
+	slot = slot[:anchorAt]
+	put(uint64(l.Anchor.Sum), l.Anchor.Proof)
 	f[inUseAt] ^= 1
 }

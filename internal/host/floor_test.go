@@ -53,7 +53,7 @@ func TestAFloorHasTheWholeHistory(t *testing.T) {
 	floor := mustOpenFloor(t, dir, owner)
 	var history route.Lineage
 	for n := range uint64(keptBranches + 2) {
-		history.Checkpoint = route.Checkpoint{Seq: route.Seq(n + 1), Edits: 2, Branch: 3, Term: 4, LastHost: 5, Sum: 7, Proof: 6}
+		history.Checkpoint = route.Checkpoint{Seq: route.Seq(n + 1), Edits: 2, Branch: 3, Term: 4, LastHost: 5, Sum: 7, Proof: 6, Anchor: route.Anchor{Sum: 8, Proof: 9}}
 		history.Branches = append(history.Branches, route.Branch{ID: n, Term: 7, Span: 8, After: 9})
 		floor.setHistory(history)
 		clear(floor.slot(floor[inUseAt] ^ 1)[:16]) // the agent is killed as it writes the next

@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -31,6 +32,7 @@ func (s *State) Lineage() route.Lineage {
 		Branches:   branches,
 		Sums:       s.sums,
 		Older:      s.oldSums.kept,
+		Anchors:    s.oldSums.anchors,
 	}
 }
 
@@ -47,6 +49,7 @@ func (s *State) addSums(cmd Command, steps route.Seq) {
 	for step := s.step() - steps + 1; step <= s.step(); step++ {
 		s.sums = s.sums.Append(sum)
 		if step%rangeSteps == 0 {
+			s.keepAnchor(step, sum)
 			s.keepOldestSums(step)
 		}
 	}
@@ -126,4 +129,8 @@ func (c *coder) checkpoint(p *route.Checkpoint) {
 	number(c, &p.LastHost)
 	number(c, &p.Sum)
 	number(c, &p.Proof)
+	if c.since(level.L12, p.Anchor != route.Anchor{}) {
+		number(c, &p.Anchor.Sum)
+		number(c, &p.Anchor.Proof)
+	}
 }

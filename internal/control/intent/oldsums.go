@@ -10,10 +10,11 @@ import (
 // If all servers and reflectors are resumed from snapshots of their memory, only the sums show that a host's checkpoint
 // is from the lost history. That host may return after the latest sums have passed it. But the resumed servers
 // found it absent soon after the snapshot, so the sums around that step are kept for as long as it stays away.
+// A checkpoint that is beyond those has an anchor from after the snapshot: see [route.Anchor].
 
 const (
 	// rangeSteps is the length of the ranges in which sums are kept. Each begins after a multiple of it.
-	rangeSteps = route.KeptSums / 8
+	rangeSteps = route.AnchorSteps
 	// A host's checkpoint can be before the step at which it was found absent, by the changes that were made until it was
 	// missed. It can be after it by the changes that were lost. These are the least numbers of steps that are kept on each side.
 	keptBeforeAbsence = rangeSteps
@@ -24,8 +25,9 @@ const (
 
 // oldSums has the sums that are kept for absent hosts. Nothing in it is changed in place.
 type oldSums struct {
-	wanted []wantedRange    // oldest first
-	kept   []route.SumRange // for the first of the wanted ranges, in their order: those that have left the latest sums, or are about to
+	wanted  []wantedRange    // oldest first
+	kept    []route.SumRange // for the first of the wanted ranges, in their order: those that have left the latest sums, or are about to
+	anchors []route.StepSum  // see [route.Lineage]
 }
 
 type wantedRange struct {
@@ -54,6 +56,12 @@ func (s *State) wantSumsFor(hosts route.HostSet) {
 	s.oldSums.wanted = wanted
 }
 
+func (s *State) keepAnchor(step route.Seq, sum uint32) {
+	if s.level >= level.L12 {
+		s.oldSums.anchors = append(slices.Clip(s.oldSums.anchors), route.StepSum{Step: step, Sum: sum})
+	}
+}
+
 // keepOldestSums is called whenever the latest sums end with a whole range, at a step. The oldest range in them is about to go.
 func (s *State) keepOldestSums(step route.Seq) {
 	if step < route.KeptSums {
@@ -77,7 +85,8 @@ func (s *State) keepOldestSums(step route.Seq) {
 		}
 	}
 	excess := max(len(next.kept)-mostRanges, 0)
-	s.oldSums = oldSums{wanted: slices.Delete(next.wanted, 0, excess), kept: slices.Delete(next.kept, 0, excess)}
+	s.oldSums.wanted = slices.Delete(next.wanted, 0, excess)
+	s.oldSums.kept = slices.Delete(next.kept, 0, excess)
 }
 
 // oldestSums returns the sums that the next range will push out. In an epoch's first range, those are fewer than its steps.
@@ -97,7 +106,7 @@ func (s *State) absentOf(hosts route.HostSet) (absent route.HostSet) {
 }
 
 func (c *coder) oldSums(o *oldSums) {
-	if !c.since(level.L12, len(o.wanted) > 0) {
+	if !c.since(level.L12, len(o.wanted)+len(o.anchors) > 0) {
 		return
 	}
 	list(c, &o.wanted, func(c *coder, w *wantedRange) {
@@ -107,5 +116,9 @@ func (c *coder) oldSums(o *oldSums) {
 	list(c, &o.kept, func(c *coder, r *route.SumRange) {
 		number(c, &r.After)
 		list(c, (*[]uint32)(&r.Sums), number)
+	})
+	list(c, &o.anchors, func(c *coder, a *route.StepSum) {
+		number(c, &a.Step)
+		number(c, &a.Sum)
 	})
 }

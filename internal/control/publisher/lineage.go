@@ -9,7 +9,7 @@ import (
 func (p *Publisher) announce() {
 	latest := p.history.Lineage()
 	if p.announcement == nil || p.announcement.Step() != latest.Step() {
-		latest.Proof = p.prover.Proof(latest.Checkpoint)
+		latest.Checkpoint = p.prover.Checkpoint(latest)
 		p.announcement = lineage.Announce(latest)
 	}
 }

@@ -55,6 +55,13 @@ func (h *Hearing) Claim(c route.Checkpoint, own route.Lineage) bool {
 	if h.prover.Proof(c) != c.Proof {
 		return false
 	}
+	// The log trusts an anchor. It gets none that it has no use for, as below level 12.
+	if !own.AnchorDiffers(c) || h.prover.anchorProof(c) != c.Anchor.Proof {
+		c.Anchor = route.Anchor{}
+	}
+	if own.Covers(c) {
+		return false
+	}
 	h.proven[part] = c
 	return true
 }

@@ -102,10 +102,11 @@ type slowFields struct {
 	branch, term uint64
 	edits        route.Seq
 	lastHost     route.HostID
+	anchor       route.Anchor
 }
 
 func slowFieldsOf(c *route.Checkpoint) slowFields {
-	return slowFields{c.Branch, c.Term, c.Edits, c.LastHost}
+	return slowFields{c.Branch, c.Term, c.Edits, c.LastHost, c.Anchor}
 }
 
 // Advance reports whether a.Advance() can stand for a checkpoint that the session lacks.

@@ -25,7 +25,27 @@ func (p Prover) Proof(c route.Checkpoint) uint64 {
 	binary.BigEndian.PutUint64(fields[24:], c.Term)
 	binary.BigEndian.PutUint64(fields[32:], uint64(c.Edits))
 	binary.BigEndian.PutUint32(fields[40:], c.Sum)
+	return p.mac(fields[:])
+}
+
+// Checkpoint returns a history's last checkpoint, with its anchor and both proofs.
+func (p Prover) Checkpoint(l route.Lineage) route.Checkpoint {
+	c := l.Checkpoint
+	c.Proof = p.Proof(c)
+	c.Anchor = route.Anchor{Sum: l.AnchorSum(c)}
+	if c.Anchor.Sum != 0 {
+		c.Anchor.Proof = p.anchorProof(c)
+	}
+	return c
+}
+
+func (p Prover) anchorProof(c route.Checkpoint) uint64 {
+	fields := binary.BigEndian.AppendUint64(nil, uint64(c.AnchorStep()))
+	return p.mac(binary.BigEndian.AppendUint32(fields, c.Anchor.Sum))
+}
+
+func (p Prover) mac(fields []byte) uint64 {
 	mac := hmac.New(sha256.New, p)
-	mac.Write(fields[:])
+	mac.Write(fields)
 	return binary.BigEndian.Uint64(mac.Sum(nil))
 }

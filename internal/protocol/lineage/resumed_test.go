@@ -32,9 +32,7 @@ func newLife() life {
 // do returns the checkpoint that a host would then hold.
 func (l life) do(op api.Op) route.Checkpoint {
 	l.Apply(intent.Command{Term: 2, Ops: []intent.Op{{Op: op}}})
-	c := l.Lineage().Checkpoint
-	c.Proof = key.Proof(c)
-	return c
+	return key.Checkpoint(l.Lineage())
 }
 
 func (l life) addTenant(name string) route.Checkpoint {
@@ -103,7 +101,9 @@ func (f *feed) dial(holds route.Checkpoint) (greeted, halted bool) {
 	f.reflector.Receive(f.reflector.AddHost(1, host, f.now), &wire.Open{Holds: holds}, f.now)
 	f.run()
 	for _, claim := range f.server.Hearing.Proven() {
-		f.Apply(intent.Command{Term: 2, Claim: &claim})
+		cmd, _ := intent.DecodeCommand(intent.Command{Claim: &claim}.Encode())
+		cmd.Term = 2
+		f.Apply(cmd)
 	}
 	return first[*wire.Assign](host) >= 0, f.Halted() != nil
 }
@@ -147,6 +147,41 @@ func TestAHostThatIsAwayForLongStillShowsALostChange(t *testing.T) {
 		t.Fatalf("a host of this history got routes: %v, halted: %v", greeted, halted)
 	}
 	if _, halted := f.dial(held); !halted {
+		t.Error("a history without the host's last change has not halted")
+	}
+}
+
+// Bug 131. No sum is kept for the host's step, as it is far past the snapshot.
+func TestAHostShowsALongLostLifeHoweverLateItReturns(t *testing.T) {
+	lost := newLife()
+	lost.Apply(intent.Command{Term: 2, Raise: level.L12})
+	resumed := lost.copy(t)
+	goOn := func(l life, tenant string, steps int) route.Checkpoint {
+		l.addTenant(tenant)
+		for range steps {
+			l.Apply(intent.Command{Term: 2, Members: true})
+		}
+		host := new(link)
+		f := newFeed(l)
+		f.reflector.Receive(f.reflector.AddHost(1, host, f.now), &wire.Open{}, f.now)
+		f.run()
+		return host.got[first[*wire.Checkpoint](host)].(*wire.Checkpoint).Checkpoint
+	}
+	held := goOn(lost, "precious", 4*route.AnchorSteps)
+	own := goOn(resumed, "another", 4*route.AnchorSteps)
+	goOn(resumed, "later", route.KeptSums)
+
+	madeUp, moved, bare := own, own, own
+	madeUp.Anchor.Sum++
+	moved.Anchor = resumed.addTenant("last").Anchor
+	bare.Anchor = route.Anchor{}
+	f := newFeed(resumed.copy(t))
+	for _, c := range []route.Checkpoint{own, madeUp, moved, bare} {
+		if greeted, halted := f.dial(c); !greeted || halted {
+			t.Fatalf("a host of this history, at %+v, got routes: %v, halted: %v", c, greeted, halted)
+		}
+	}
+	if _, halted := f.dial(held); !halted || f.copy(t).Halted() == nil {
 		t.Error("a history without the host's last change has not halted")
 	}
 }

@@ -86,8 +86,29 @@ type Checkpoint struct {
 	Term     uint64 // the Raft term in which it was written
 	LastHost HostID // no higher host id had been issued
 	Sum      uint32 // of every command that led here: see [Sums]
-	// Proof authenticates the other fields. Only control servers can make or check it.
+	// Proof authenticates the fields above. Only control servers can make or check it.
 	Proof uint64
+	// Anchor may be left out, and is zero below level 12. It has a proof of its own.
+	Anchor Anchor `json:",omitzero"`
+}
+
+// AnchorSteps is the distance between the steps whose sums the control servers keep for the whole epoch.
+const AnchorSteps = KeptSums / 8
+
+// An Anchor is a history's sum at a [Checkpoint.AnchorStep]. With it a checkpoint of
+// any age shows that it is from another history, if the two parted before that step.
+type Anchor struct {
+	Sum   uint32
+	Proof uint64 // of the sum and its step
+}
+
+// AnchorStep returns the last multiple of [AnchorSteps] that the checkpoint has reached.
+func (c Checkpoint) AnchorStep() Seq { return c.Step() - c.Step()%AnchorSteps }
+
+// A StepSum is a history's sum at one step.
+type StepSum struct {
+	Step Seq
+	Sum  uint32
 }
 
 // Step numbers the changes of one history, whether or not they take a seq.
@@ -133,12 +154,29 @@ type Lineage struct {
 	Sums     Sums // they end with the checkpoint's; a host keeps none
 	// Older has the earlier sums that are kept for absent hosts. Only control servers have those.
 	Older []SumRange
+	// Anchors has the sum at each multiple of [AnchorSteps], oldest first. Only control servers have those too.
+	Anchors []StepSum
+}
+
+// AnchorSum returns this history's sum at a checkpoint's anchor step, or zero if that is not kept.
+func (l Lineage) AnchorSum(c Checkpoint) uint32 {
+	i, found := slices.BinarySearchFunc(l.Anchors, c.AnchorStep(), func(a StepSum, step Seq) int { return cmp.Compare(a.Step, step) })
+	if !found {
+		return 0
+	}
+	return l.Anchors[i].Sum
+}
+
+// AnchorDiffers reports whether a checkpoint's anchor is known not to be this history's.
+func (l Lineage) AnchorDiffers(c Checkpoint) bool {
+	own := l.AnchorSum(c)
+	return own != 0 && c.Anchor.Sum != 0 && c.Anchor.Sum != own
 }
 
 // Contains reports whether a checkpoint is part of this history. That is false
 // for one from another history, from another epoch, or from further on.
 func (l Lineage) Contains(c Checkpoint) bool {
-	return c.Seq <= l.Seq && c.Edits <= l.Edits && l.Branches.has(c) && l.sumAgrees(c)
+	return c.Seq <= l.Seq && c.Edits <= l.Edits && l.Branches.has(c) && l.sumAgrees(c) && !l.AnchorDiffers(c)
 }
 
 // sumAgrees reports whether a checkpoint that is no further on has this history's sum, as far as that is kept.

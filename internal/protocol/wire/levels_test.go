@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"hash/crc32"
+	"reflect"
 	"testing"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
@@ -22,6 +23,23 @@ func TestLevel10HasTheBytesOfTheFirstRelease(t *testing.T) {
 	}
 	if got := sum.Sum32(); got != 0x6db497a3 {
 		t.Errorf("the samples' sum at level 10 is %08x, so the first release would misread one. Change no old value of a sample", got)
+	}
+}
+
+func TestOnlyLevel12CarriesAnAnchor(t *testing.T) {
+	bare := route.Checkpoint{Seq: 1, Proof: 2}
+	anchored := bare
+	anchored.Anchor = route.Anchor{Sum: 3, Proof: 4}
+	carriers := func(c route.Checkpoint) []Message {
+		return []Message{&Open{Holds: c}, &Checkpoint{Checkpoint: c}, &Claim{c}}
+	}
+	for at, want := range map[level.Level]route.Checkpoint{level.L11: bare, level.L12: anchored} {
+		for i, m := range carriers(anchored) {
+			got, err := new(Decoder).Decode(EncodeAt(m, at))
+			if err != nil || !reflect.DeepEqual(got, carriers(want)[i]) {
+				t.Errorf("at level %d, %+v arrives as %+v: %v", at, m, got, err)
+			}
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package wire
 import (
 	"encoding/binary"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -53,6 +54,15 @@ func (c *coder) checkpoint(p *route.Checkpoint) {
 	c.uint64(&p.Proof)
 }
 
+// anchoredCheckpoint is for the messages that bring a checkpoint to a host, and back as a claim.
+func (c *coder) anchoredCheckpoint(p *route.Checkpoint) {
+	c.checkpoint(p)
+	c.since(level.L12, func() {
+		c.uint32(&p.Anchor.Sum)
+		c.uint64(&p.Anchor.Proof)
+	})
+}
+
 // advance gives the two hashes fixed sizes, since varints would be longer.
 func (c *coder) advance(a *Advance) {
 	const hashesSize = 4 + 8
@@ -75,7 +85,7 @@ func (c *coder) advance(a *Advance) {
 
 func (*Checkpoint) kind() kind { return kindCheckpoint }
 func (m *Checkpoint) fields(c *coder) {
-	c.checkpoint(&m.Checkpoint)
+	c.anchoredCheckpoint(&m.Checkpoint)
 	list(c, (*[]route.Branch)(&m.Branches), func(c *coder, b *route.Branch) {
 		c.uint64(&b.ID)
 		c.uint64(&b.Term)
@@ -86,7 +96,7 @@ func (m *Checkpoint) fields(c *coder) {
 }
 
 func (*Claim) kind() kind        { return kindClaim }
-func (m *Claim) fields(c *coder) { c.checkpoint(&m.Checkpoint) }
+func (m *Claim) fields(c *coder) { c.anchoredCheckpoint(&m.Checkpoint) }
 
 func (*ClaimsSent) kind() kind { return kindClaimsSent }
 func (m *ClaimsSent) fields(c *coder) {

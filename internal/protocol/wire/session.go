@@ -113,7 +113,7 @@ func (m *Open) fields(c *coder) {
 	c.seq(&m.Cursor)
 	c.uint32(&m.Fleet)
 	number(c, &m.Waited, time.Minute)
-	c.checkpoint(&m.Holds)
+	c.anchoredCheckpoint(&m.Holds)
 	c.since(level.L11, func() {
 		c.release(&m.Release)
 		c.uint64(&m.PodVersion)
