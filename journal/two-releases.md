@@ -33,7 +33,9 @@ Only the last was built. The others were dropped by reasoning, and have no numbe
 So a host's release costs 2.6 bytes a session. A message that sets a new field is encoded twice, since only the first pass finds that out.
 
 There is a second cost. Nodes of level 11 still send frames of level 10, so that layout cannot be deleted with the first release.
-What can go then is `wire/level10.go`: the old protocols' names.
+The old protocols' names, and the rules for sessions of level 10, went with level 12. Two things stay for as long as 87a1b11d is supported.
+It writes every message at the lowest level that holds it, and checks signatures over those bytes, so a rolling upgrade needs the layout (`wire/level10_objects.go`).
+And a cluster whose last upgrade was never finished, or that is restored from a backup of 9c4be32, is still at level 10, and needs its rules (`tally/level10.go`, and a reflector's long summary).
 
 ## The test
 

@@ -5,19 +5,16 @@ import (
 	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/host/fib"
-	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
 const (
-	// maxRefresh is the most owed routes worth listing to a reflector of level 10; beyond it a snapshot,
-	// which is encoded once for all, costs the reflector less.
+	// maxRefresh is the most excused routes that one request lists.
 	maxRefresh = 3072
-	// fewOwed routes fit in the packet of a keepalive, so asking costs nothing.
+	// fewOwed routes fit in the packet of a keepalive, so asking costs nothing. For more, a host asks for the summary.
+	// The reflector would look each one up for every host that asks, and it is most often a busy reflector that leaves routes owed.
 	fewOwed = 64
-	// owedAtSwitch is as many routes as a reflector sends without waiting for room.
-	owedAtSwitch = 512
 )
 
 // excuses is the owed routes that one reflector says wait for their ports. The
@@ -64,7 +61,7 @@ func (s *Speaker) progress(to *session) wire.Progress {
 // fed it is no longer the feed, or does not hear its host.
 func (s *Speaker) askForOwed() {
 	anyExcuses := s.anyExcuses()
-	for i, session := range s.sessions {
+	for _, session := range s.sessions {
 		if session == nil || session.unread {
 			continue
 		}
@@ -77,23 +74,17 @@ func (s *Speaker) askForOwed() {
 			case r.Seq <= session.latest.Cursor: // or else its excuse may come with its next keepalive
 				excused = append(excused, r)
 			}
-			if session.prefersSummary(len(plain)) && !anyExcuses {
+			if len(plain) > fewOwed && !anyExcuses {
 				break
 			}
 		}
-		if !session.prefersSummary(len(plain)) {
-			s.ask(session, plain, false, len(plain) > maxRefresh && i == s.feed.from)
+		if len(plain) <= fewOwed {
+			s.ask(session, plain, false)
 		} else if session.latest.Cursor != 0 && !s.feedMayBring(s.progress(session).Settled+1) {
 			session.askForSummary()
 		}
-		s.ask(session, excused, true, false)
+		s.ask(session, excused, true)
 	}
-}
-
-// prefersSummary reports whether so many owed routes are better not listed. The reflector would look
-// each one up for every host that asks, and it is most often a busy reflector that leaves routes owed.
-func (session *session) prefersSummary(owed int) bool {
-	return owed > fewOwed && session.link.Level() >= level.L11
 }
 
 func (session *session) askForSummary() { send(session.link, &wire.Refresh{Summary: true}) }
@@ -108,7 +99,7 @@ func (s *Speaker) takeSummaries() {
 	}
 }
 
-func (s *Speaker) ask(of *session, owed []route.Route, excused, snapshot bool) {
+func (s *Speaker) ask(of *session, owed []route.Route, excused bool) {
 	pending := make([]route.Placement, len(owed))
 	oldest := route.MaxSeq
 	for i, r := range owed {
@@ -120,7 +111,7 @@ func (s *Speaker) ask(of *session, owed []route.Route, excused, snapshot bool) {
 		return
 	}
 	slices.SortFunc(pending, byKey)
-	send(of.link, &wire.Refresh{Snapshot: snapshot, Excused: excused, Pending: pending[:min(len(pending), maxRefresh)]})
+	send(of.link, &wire.Refresh{Excused: excused, Pending: pending[:min(len(pending), maxRefresh)]})
 }
 
 // feedMayBring reports whether the owed routes are new, or the feed has more
@@ -138,11 +129,8 @@ func (s *Speaker) askNewFeed(to *session) {
 		if !to.excuses.seqs[r.Seq] {
 			pending = append(pending, r.Placement())
 		}
-		if to.prefersSummary(len(pending)) {
+		if len(pending) > fewOwed {
 			to.askForSummary()
-			return
-		}
-		if len(pending) > owedAtSwitch {
 			return
 		}
 	}
@@ -199,7 +187,7 @@ func (o *headlessOwed) tick(table *fib.Table, feed *session) {
 	var pending []route.Placement
 	for r := range table.OwedByHeadless() {
 		pending = append(pending, r.Placement())
-		if feed.prefersSummary(len(pending)) {
+		if len(pending) > fewOwed {
 			feed.askForSummary()
 			return
 		}
@@ -209,7 +197,7 @@ func (o *headlessOwed) tick(table *fib.Table, feed *session) {
 	}
 	// The oldest are those from before their hosts were cut off.
 	slices.SortFunc(pending, func(a, b route.Placement) int { return cmp.Compare(a.Seq, b.Seq) })
-	send(feed.link, &wire.Refresh{Snapshot: len(pending) > maxRefresh, Pending: pending[:min(len(pending), maxRefresh)]})
+	send(feed.link, &wire.Refresh{Pending: pending})
 }
 
 func byKey(a, b route.Placement) int { return cmp.Compare(a.Key, b.Key) }

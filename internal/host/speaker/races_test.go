@@ -1,7 +1,6 @@
 package speaker
 
 import (
-	"cmp"
 	"fmt"
 	"net/netip"
 	"slices"
@@ -24,7 +23,6 @@ var blue = route.Tenant{ID: 1, Seq: 1, CIDR: netip.MustParsePrefix("10.0.0.0/16"
 // A script is host 2 of four, with the reflectors 1 and 2. It prefers reflector 1.
 // Each VM is named by the seq that placed it, which is also its port and the offset of its address.
 type script struct {
-	sessionLevel level.Level // zero for the highest
 	*Speaker
 	now        time.Duration
 	sent       []string
@@ -203,9 +201,9 @@ type link struct {
 	reflector route.Seq
 }
 
-func (l link) Backlog() int       { return 0 }
-func (l link) Level() level.Level { return cmp.Or(l.sessionLevel, level.Highest) }
-func (l link) Abort(error)        { l.say("%d: hang up", l.reflector) }
+func (l link) Backlog() int     { return 0 }
+func (link) Level() level.Level { return level.Highest }
+func (l link) Abort(error)      { l.say("%d: hang up", l.reflector) }
 
 func (l link) Queue(frame []byte) {
 	m, err := new(wire.Decoder).Decode(frame)

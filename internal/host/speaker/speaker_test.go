@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -21,39 +20,38 @@ func seqs(count int) string {
 }
 
 func TestHowManyPendingRoutesAreAskedFor(t *testing.T) {
+	// Routes that one reflector excuses are listed to the other, however many they are.
 	for _, c := range []struct {
 		pending     int
 		steps, want string
 	}{
-		{fewOwed, "tick", "1: refresh 64 routes, 2: refresh 64 routes"},
+		{fewOwed, "tick", "2: refresh 64 routes excused"},
 		{fewOwed + 1, "tick", ""}, // the feed may yet bring them
-		{fewOwed + 1, "tick; tick", "1: refresh 65 routes, 2: refresh 65 routes"},
+		{fewOwed + 1, "tick; tick", "2: refresh 65 routes excused"},
 		{fewOwed + 1, "keepalive 1 9999 0 9999; tick; tick", ""},
-		{fewOwed + 1, "keepalive 2 0 0 0; tick; tick", "1: refresh 65 routes"}, // the other feeds nobody yet
-		{maxRefresh, "tick; tick", "1: refresh 3072 routes, 2: refresh 3072 routes"},
-		{maxRefresh + 1, "tick; tick", "1: refresh 3072 routes or a snapshot, 2: refresh 3072 routes"},
-		{owedAtSwitch, "disconnect 1", "2: refresh 512 routes"},
-		{owedAtSwitch + 1, "disconnect 1", ""},
+		{fewOwed + 1, "keepalive 2 0 0 0; tick; tick", ""}, // the other feeds nobody yet
+		{maxRefresh, "tick; tick", "2: refresh 3072 routes excused"},
+		{maxRefresh + 1, "tick; tick", "2: refresh 3072 routes excused"},
 	} {
-		checkAsking(t, level.L10, c.pending, c.steps, c.want)
+		checkAsking(t, c.pending, fmt.Sprintf("excuse 1 1 %s; keepalive 2 %d 0 %[2]d; %s", seqs(c.pending), c.pending+1, c.steps), c.want)
 	}
 }
 
 func TestAHostWithManyPendingRoutesAsksForTheSummary(t *testing.T) {
 	const both = "1: refresh by summary, 2: refresh by summary"
-	checkAsking(t, level.L11, fewOwed, "tick", "1: refresh 64 routes, 2: refresh 64 routes")
-	checkAsking(t, level.L11, fewOwed+1, "tick", "")
-	checkAsking(t, level.L11, fewOwed+1, "tick; tick", both)
-	checkAsking(t, level.L11, fewOwed+1, "keepalive 1 9999 0 9999; tick; tick", "")
-	checkAsking(t, level.L11, fewOwed+1, "keepalive 2 0 0 0; tick; tick", "1: refresh by summary")
-	checkAsking(t, level.L11, maxRefresh+1, "tick; tick", both)
-	checkAsking(t, level.L11, owedAtSwitch+1, "disconnect 1", "2: refresh by summary")
+	checkAsking(t, fewOwed, "tick", "1: refresh 64 routes, 2: refresh 64 routes")
+	checkAsking(t, fewOwed+1, "tick", "")
+	checkAsking(t, fewOwed+1, "tick; tick", both)
+	checkAsking(t, fewOwed+1, "keepalive 1 9999 0 9999; tick; tick", "")
+	checkAsking(t, fewOwed+1, "keepalive 2 0 0 0; tick; tick", "1: refresh by summary")
+	checkAsking(t, maxRefresh+1, "tick; tick", both)
+	checkAsking(t, fewOwed, "disconnect 1", "2: refresh 64 routes")
+	checkAsking(t, fewOwed+1, "disconnect 1", "2: refresh by summary")
 }
 
-func checkAsking(t *testing.T, sessions level.Level, pending int, steps, want string) {
+func checkAsking(t *testing.T, pending int, steps, want string) {
 	t.Helper()
 	s := newScript()
-	s.sessionLevel = sessions
 	s.do(fmt.Sprintf("boot; update 1 1 %d %s; %s", pending+1, seqs(pending), steps))
 	asked := slices.DeleteFunc(s.sent, func(m string) bool { return !strings.Contains(m, "refresh") })
 	if got := strings.Join(asked, ", "); got != want {
