@@ -28,7 +28,7 @@ A reset puts every other member on probation, until that witness has been asked,
 
 A kernel that still has the connection, as after a short lost life, ignores the old packets. The tester of the store showed that with plain sockets.
 So a witness that leaves an echo unanswered is dialled afresh. If it finishes a handshake within 100 ms and three round trips, the leader waits for the old connection to time out, and takes that for a reset.
-These times are choices: a longer one would hold all writes for as long whenever a reflector freezes. One witness begins a probation once in 3 s at most. At first there was no such limit, and one whose connections kept dying stopped all writes.
+These times are choices: a longer one would hold all writes for as long whenever a reflector freezes. Until it has answered, one witness begins a probation once in 3 s at most ([bug 1840](1840-second-reset-is-ignored.md), [bug 1841](1841-link-times-out-before-the-new-dial.md)). At first there was no such limit, and one whose connections kept dying stopped all writes.
 
 A reflector also saves its checkpoint once a second. It used to do so only for a new host id, so one that had restarted reported no loss.
 
@@ -46,7 +46,8 @@ B, C and the reflectors are the same in both. In the second nothing confirmed is
 `TestOneWitnessThatKnowsOfAWriteStopsAnElection` printed "a write was confirmed on the older history" in 3 runs of 3 without the fix.
 `TestAResumedLeaderWaitsForAWitnessThatIsLate` and `TestAnElectionWaitsForAWitnessThatIsLate` printed the same in 3 runs of 3 without the probation.
 `checks/run resumed-server-waits-for-a-late-reflector` has real processes, and a reflector that is 0.8 s late. Before the probation it confirmed writes on the older history, in 2 runs of 2.
-`TestAResumedLeaderWaitsForAWitnessThatResetsItsConnection` printed the same without the echo, for one server and for three. So did `TestAResumedLeaderWaitsForAWitnessThatIgnoresItsConnection` without the new dial. Neither case was shown on real processes.
+`TestAResumedLeaderWaitsForAWitnessThatResetsItsConnection` printed the same without the echo, for one server and for three. So did `TestAResumedLeaderWaitsForAWitnessThatIgnoresItsConnection` without the new dial.
+Both now set the waits for a witness to an hour, so that the machine's load decides nothing. They allow no confirmed write, and end only once a server has learnt of the lost one. Neither case was shown on real processes.
 `TestAWitnessWhoseConnectionsKeepDyingStopsNoWrites` failed without the limit.
 `TestAReflectorThatHasRestartedShowsALostChange`, and `checks/run restarted-reflector-shows-a-lost-write` with real processes, both failed while the checkpoint was not saved.
 `TestAResumedServerAndWitnessLoseNothingWhileTheOtherWitnessIsDown` is expected to fail. The Go tests play the lost life themselves.

@@ -1,6 +1,6 @@
 # Bug 131: every server and reflector is resumed, and a host that holds a lost write cannot show it
 
-State: partly fixed. Fixed for a host that was there and current at the snapshot, if at most 32,768 changes were lost. One design for the rest is left to try
+State: partly fixed. Fixed for a host that was there and current at the snapshot. The rest needs storage without a bound
 
 Found by a developer, by reading or reasoning.
 
@@ -27,14 +27,13 @@ If the snapshot is under a minute old, or the servers write again before their d
 From level 12 the servers then **keep the sums around that step for as long as the host stays away** (`internal/control/intent/oldsums.go`): at least 16,384 before it and 32,768 after. A minute at the peak of 4,000 hosts has 18,000 changes.
 Reflectors pass on every checkpoint that is older than their own sums. They cannot judge it, so such a host may get the older routes just before the halt.
 
-**What is left** takes a snapshot that the clocks hide or that is under a minute old, a host that then stays away for 131,072 changes, and one of these:
+Those sums did not reach a host that held over 32,768 lost changes. So from level 12 a checkpoint also has an **anchor**: the sum at the last multiple of 16,384 steps (`route.Anchor`). The servers keep all of those for the epoch.
+A lost life that has passed such a step shows however late its host returns, and whenever that was absent. The anchor has a MAC of its own, so a node that leaves it out, as 87a1b11d does, still has a checkpoint with proof.
 
-- The host holds over 32,768 lost changes, or was over 16,384 changes behind when it was found absent.
-- It was absent at the snapshot too, and returned only during the lost life.
-- Hosts that are still absent left at so many later times, 32 or more, that the 8 MB for these sums are used up.
-- The cluster is below level 12.
+**What is left** takes a snapshot that the clocks hide or that is under a minute old, and a host that then stays away for 131,072 changes. From level 12 the host must also hold fewer than 16,384 lost changes, and one of these must be so:
 
-The numbers are choices. The proof below says only that some limit remains while hosts are fed as they are.
+- The servers do not know within 16,384 changes how far it had come. It was absent at the snapshot too, or lagged that far. The proof below covers that.
+- Hosts that are still absent left at so many later times, 32 or more, that the 8 MB for these sums are used up. The second attempt below covers that.
 
 ### The attempt: keep the sums for absent hosts
 
@@ -51,7 +50,12 @@ So they need every sum since it left, and one dead host that is still registered
 It finds the loss. But on the third day that message passes the 268 MB that a session takes, and no reflector could connect again. If only the servers kept the sums, their memory, disks and snapshots would still grow by over 100 MB a day, until they failed.
 One dead host in 4,000 would then stop the control plane, which is worse than this bug. It was not kept.
 
-### Why bounded storage cannot do, while hosts are fed as they are
+### The second attempt: no limit on the number of absences
+
+With `mostRanges` in `oldsums.go` lifted, hosts left the real state one by one, 65,536 changes apart, and stayed away. In one run the snapshot had 11 MB after 32 hosts, 33 MB after 100 and 130 MB after 400, when it took 1.0 s to write.
+At that rate 4,000 such hosts take 1.3 GB of every server's memory and of each snapshot, with no fault but their absence. It was not kept. To remove dead hosts frees their sums.
+
+### Why bounded storage cannot do
 
 Let the servers make n changes while a host is away, each one of two possible writes. That gives 2^n histories. Take any of them, any change i in it, and two runs:
 
@@ -61,6 +65,10 @@ Let the servers make n changes while a host is away, each one of two possible wr
 After change n, every node but the host is the same in both runs. When the host returns they must go on in the first (D11, D14), and halt in the second.
 So what they store, together with the changes before i, says which write change i was. By induction it gives the whole history, and must differ for all 2^n. That takes n bits, for any n.
 Whatever limit a design sets, a host that stays away longer is beyond it. Checksums, trees of them and signatures only move the limit.
+
+Run 1 needs a reflector that feeds a returning host before the servers have recorded that. A design could forbid it, and was not built: no host that had been away could then get routes while the servers take no writes.
+But a host that reaches a reflector and a majority of the servers must catch up in 3 s (B9, D11), and such a majority can record nothing while [most reflectors and a server are away](P1-one-reflector-is-enough.md).
+To feed it and hold back the checkpoint would leave the host of run 2 with nothing to show.
 
 Beyond it, the servers are as in [P3](P3-nobody-knows.md): they go on, and the host's table is replaced by theirs, as any that is too far behind or has another digest.
 
@@ -73,6 +81,7 @@ Without the comparison they printed `has not halted` and `the host got routes: t
 So does `checks/run long-freeze`, which freezes real servers for 63 s. Its first run failed by a mistake in it: it wrote on a connection from before the freeze ([bug 18](18-thawed-server.md)). It passed in its one run since.
 `TestAHostThatIsAwayForLongStillShowsALostChange` printed `has not halted` before sums were kept for absent hosts. `TestTheSumsAroundAHostsAbsenceAreKeptUntilItReturns` tries every kept step both ways,
 and `TestHostsThatNeverReturnKeepABoundedNumberOfSums` holds the bound. That case was not shown on real processes.
+`TestAHostShowsALongLostLifeHoweverLateItReturns` printed `has not halted` without the anchors. It also tries one that is made up, moved to another step, or left out.
 `TestAHostShowsALostChangeHoweverFarTheSameLeaderHasPassedIt` is expected to fail.
 
 ## Cost
@@ -80,6 +89,7 @@ and `TestHostsThatNeverReturnKeepABoundedNumberOfSums` holds the bound. That cas
 The intent's format is 8, and the protocols are `perch-host/8` and `perch-control/8`. A checkpoint is up to 6 bytes longer. Each command that makes a change is encoded once more.
 The sums add up to 640 kB to a snapshot, and to the start of each session between a reflector and a control server.
 A host that is absent for over 100,000 changes adds 256 kB to the servers' state. Hosts that left together share that, and all take 8 MB at most.
+An anchor adds up to 16 bytes to a whole checkpoint, and one MAC to each that a server announces. The servers keep 16 bytes for every 16,384 changes: 9 MB a year at the peak of 4,000 hosts. A restarted agent recalls 59 branches, and not 60.
 After a freeze of over a minute, or a step of the date by that much, a server's first write takes one more commit. The next tenant id then jumps, and the next host id skips 64.
 
 ## Second reading
@@ -98,6 +108,6 @@ A third reader only read the attempt and the proof. The attempt's code is not in
 
 **Nor does it cover every design.** Its counting is right, but it takes for granted that a reflector may give a change to a returning host without the servers' knowing, as Perch's do. It does not show that a promise demands that.
 The servers could instead record how far each host may be fed, before it is. They would keep sums only up to that limit for each absent host, which is bounded, and halt on any checkpoint beyond it.
-That puts a write to the servers' disks into every host's return, and changes three protocols. It has not been tried, so the rest of this bug is open, and not shown to be beyond repair.
+That puts a write to the servers' disks into every host's return, and changes three protocols. The proof has since gained the promise that rules it out.
 
 A second design was to begin a branch whenever hosts are lost, and keep the sums before it. Its second half has been built since. The branch was left out, as every host is sent the whole list of branches, and each long absence would add one.

@@ -1,6 +1,6 @@
 # Bug 132: a single server that is resumed answers old reads, although a reflector is in reach
 
-State: partly fixed. Fixed for backups, searches and traces, with the exceptions below. What is left is changes of members, and the lists that need no majority
+State: partly fixed. Fixed for backups, searches, traces and the removal of control servers, with the exceptions below. What is left is the replacement of reflectors, and the lists that need no majority
 
 Found by a developer, in the work on another bug.
 
@@ -22,14 +22,14 @@ If no reflector notes the entry, a linearizable read now gets 503 (`Store.Vouche
 A backup takes the same barrier, and so does the check of a token for a search, a trace, and a host's routes. At first those passed with no note, so a revoked admin's token could get a backup, with the CA's key.
 An admin on the server's own machine who can read its disk is still shown VMs, in an answer that is not called confirmed ([bug 140](140-revoked-admin-on-the-servers-machine.md)).
 
-**What is left.** With no note, a token whose revocation was lost can still invite a reflector and remove a member, and read the version, the status, and the lists of hosts, pods and members.
+**What is left.** With no note, a token whose revocation was lost can still invite or remove a reflector, and read the version, the status, and the lists of hosts, pods and members.
 Those lists need no majority either (D35), and were never promised to be current. For the rest take two runs, with a snapshot of every server's memory at time T.
 
 1. The token is revoked. The reflectors die, and the servers are resumed. The token's holder invites a reflector.
 2. The reflectors die at T, and the servers are only paused. The token's holder invites a reflector.
 
 The servers have the same memory and get the same packets in both. In the second they must invite, or dead reflectors could not be replaced (D21). So they do in the first.
-The same holds for the removal of a dead reflector. It does not for a control server's: to refuse that with no note was not tried.
+The same holds for the removal of a dead reflector. It does not for a control server's, so that now needs the note too (`Authenticator.ConfirmVouched`).
 The new reflector counts, and so vouches for a backup, only after an override, which takes a login on a server's machine.
 
 Two more cases need no note. Servers that are resumed to a time after an override that did without every reflector, and before any reflector answered, read as they did then (D20): the same two runs show it.
@@ -48,7 +48,7 @@ The script now also revokes two tokens in the lost life. Before backups needed a
 
 ## Cost
 
-With no reflector, tenants, VMs, groups, prefixes, tokens and limits cannot be read, no stream of changes can be opened, and no backup taken. A trace or a search then takes `sudo` on a server's machine.
+With no reflector, tenants, VMs, groups, prefixes, tokens and limits cannot be read, no stream of changes can be opened, no backup taken, and no control server removed. A trace or a search then takes `sudo` on a server's machine.
 If every reflector is gone for good, a backup waits for a new one, or for an override.
 A read waits for a sync on most reflectors, and on a follower for one more call to the leader; that was not measured. For a second or two after half of the reflectors have frozen, each waits 0.2 s.
 A read that the reflectors decline gets its 503 after 2 s.

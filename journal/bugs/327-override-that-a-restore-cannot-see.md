@@ -36,9 +36,15 @@ Some number of overrides defeats any restore, while each override begins an epoc
 The restore sees the same in both, so it begins e in both. In the second the restored cluster must be able to take an override or another restore, so e is below 63, and the first run is possible. There its seqs are lower than the one that was read.
 That e is 2 is a choice, and the proof does not cover it: a cluster can be restored about 63 / e times, and a restore is far likelier than a third override in a row with every reflector and host down.
 To limit unseen overrides would leave a cluster with no reflector no way on after a restart ([bug 134](134-override-ends-at-a-restart.md)).
-To let a repeated override keep its epoch was not built. The server cannot tell its restart from a rollback that has undone a new reflector's joining and later writes, and would issue their seqs again.
+Nor can a repeated override keep its epoch. Take a snapshot of the server's disk after the first override, and two runs.
+
+1. A new reflector joins, and hosts get changes of that epoch. They go out of reach, and the server starts from the snapshot and is overridden.
+2. The server only restarts, and is overridden.
+
+It has the same disk and hears nobody in both. In the first it must begin an epoch, or it would issue the seqs that those hosts hold. So it does in the second.
 
 No host holds those ids, or it would have told the restore. Until the restored server reaches the old one, that one confirms invitations, joins and changes of members, as in [bug 53](53-override-needs-a-reflector.md) and [bug P9](P9-old-site-with-a-forgotten-reflector.md).
+Until then it has got the same packets as in a run with no restore, in which it must let its reflectors be replaced (D21).
 
 ## Test
 
