@@ -31,9 +31,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | Seven batches with a move and a change of groups got 504 on a crowded machine, while restarted hosts were silent. By reading, they wait 2 s for those hosts and 1 s for the fleet, which leaves 1 s for the commits. A script with two hosts that die in turn did not show it | `checks/record/run.sh 12 --faults pods --pods 2 --tangle 8 --seconds 120` |
 | | SCTP to an IPv6 prefix's address timed out once the VMs were in groups, and IPv6 SCTP with an MTU of 9,000 stalled for 3 s | Capture it |
 | | `perch vm move --key K`, repeated after a later move, prints the first answer as if it were the present state | Read the VM, as for bug 1501 |
-| | After an override that does without only some reflectors, the other servers may refuse writes | Script it |
-| | By a second reader: `TestAResumedLeaderWaitsForAWitnessThatResetsItsConnection` can fail on a crowded machine; its twin for a connection that is ignored passes on any one error in three tries; `TestAGatewayOnAHeadlessHostComesBack` no longer checks both members | Tighten them |
-| | By reading: `doubt` ignores a second reset within 3 s | Script it |
+| | By a second reader: `TestAGatewayOnAHeadlessHostComesBack` no longer checks both members | Tighten them |
 
 ## Tried again, and not seen
 
