@@ -47,7 +47,8 @@ B, C and the reflectors are the same in both. In the second nothing confirmed is
 `TestAResumedLeaderWaitsForAWitnessThatIsLate` and `TestAnElectionWaitsForAWitnessThatIsLate` printed the same in 3 runs of 3 without the probation.
 `checks/run resumed-server-waits-for-a-late-reflector` has real processes, and a reflector that is 0.8 s late. Before the probation it confirmed writes on the older history, in 2 runs of 2.
 `TestAResumedLeaderWaitsForAWitnessThatResetsItsConnection` printed the same without the echo, for one server and for three. So did `TestAResumedLeaderWaitsForAWitnessThatIgnoresItsConnection` without the new dial.
-Both now set the waits for a witness to an hour, so that the machine's load decides nothing. They allow no confirmed write, and end only once a server has learnt of the lost one. Neither case was shown on real processes.
+Both now set the waits for a witness to an hour, so that the machine's load decides nothing. They allow no confirmed write, and end only once a server has learnt of the lost one.
+`checks/run resumed-server-waits-for-a-dead-connection` has both cases on real processes, with a firewall in the place of the kernel that resets or ignores. With 87a1b11d an answer came from the older history in each, in one run. Now none does.
 `TestAWitnessWhoseConnectionsKeepDyingStopsNoWrites` failed without the limit.
 `TestAReflectorThatHasRestartedShowsALostChange`, and `checks/run restarted-reflector-shows-a-lost-write` with real processes, both failed while the checkpoint was not saved.
 `TestAResumedServerAndWitnessLoseNothingWhileTheOtherWitnessIsDown` is expected to fail. The Go tests play the lost life themselves.

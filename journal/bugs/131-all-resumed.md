@@ -80,8 +80,10 @@ Without the comparison they printed `has not halted` and `the host got routes: t
 `TestAHostShowsALostChangeForGoodIfTheResumedServerSeesTheGap` printed `a tenant has got the id of one that was lost` and `has not halted` without the new branch. `TestAFreezeThatLostNothingCostsOneBranch` holds its other side.
 So does `checks/run long-freeze`, which freezes real servers for 63 s. Its first run failed by a mistake in it: it wrote on a connection from before the freeze ([bug 18](18-thawed-server.md)). It passed in its one run since.
 `TestAHostThatIsAwayForLongStillShowsALostChange` printed `has not halted` before sums were kept for absent hosts. `TestTheSumsAroundAHostsAbsenceAreKeptUntilItReturns` tries every kept step both ways,
-and `TestHostsThatNeverReturnKeepABoundedNumberOfSums` holds the bound. That case was not shown on real processes.
+and `TestHostsThatNeverReturnKeepABoundedNumberOfSums` holds the bound.
 `TestAHostShowsALongLostLifeHoweverLateItReturns` printed `has not halted` without the anchors. It also tries one that is made up, moved to another step, or left out.
+`checks/run --long host-shows-a-long-lost-life` shows that case on real processes: before the anchors the cluster went on without a confirmed tenant, and now it halts, in one run each.
+It resumes only one server, and the other holders die or are emptied. That is enough, as after 16 more elections the terms no longer tell the histories apart. CRIU 3.17, which could resume them all, does not start on Linux 7.3.
 `TestAHostShowsALostChangeHoweverFarTheSameLeaderHasPassedIt` is expected to fail.
 
 ## Cost
