@@ -37,7 +37,8 @@ func HostsHoldEditsAfter(ctx context.Context, hosts []netip.AddrPort, known uint
 // AnswerEditsPoll answers a restore that knows of an edition, if the host holds a later one.
 func AnswerEditsPoll(conn *net.UDPConn, known uint64, held route.Checkpoint, from netip.AddrPort) {
 	if held.Edition() > known {
-		held.Anchor = route.Anchor{} // which a restore has no use for, and 87a1b11d cannot read
+		// A restore has no use for the anchor, and that of 87a1b11d cannot read it.
+		held.Anchor = route.Anchor{}
 		_, _ = conn.WriteToUDPAddrPort(wire.Encode(&wire.Checkpoint{Checkpoint: held}), from) // it is asked again
 	}
 }
