@@ -529,14 +529,12 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1824](1824-replaced-vm-is-heard.md) | a stopped VM is still heard if its successor is started on its host, just as that agent goes | fixed |
 | [1825](1825-restarted-agent-sends-to-a-replaced-vm.md) | a restarted agent sends to a stopped VM for 5 s | fixed |
 | [1826](1826-host-with-no-agent-stays-down.md) | a host with no agent stays down after a cut, if the other agents have restarted | fixed |
-| [1860](1860-audit-chases-flood-a-host.md) | the audit's chases keep a slow host flooded | fixed |
-| [1900](1900-advertisement-changes-a-tests-mtu.md) | a router advertisement changes a test's MTU, and fails CI | fixed |
-| [1901](1901-vm-groups-undoes-a-rivals-untracked.md) | `perch vm groups` undoes a change of `untracked` that is made at the same moment | partly fixed |
-| [1709](1709-fragments-part-from-their-first.md) | since bug 1620's fix, a prefix's fragments can part from their first | open |
-| [1710](1710-plain-vm-passes-for-a-gateway.md) | a gateway with another `--prefix` withdraws the prefixes of a plain VM in a default route | open |
 | [1840](1840-second-reset-is-ignored.md) | a resumed leader does not wait for a reflector whose connection was also reset just before the snapshot | fixed |
 | [1841](1841-link-times-out-before-the-new-dial.md) | a resumed leader does not wait for a reflector whose old connection times out early | fixed |
 | [1842](1842-running-server-lacks-the-overrides-waivers.md) | after an override with most reflectors away, a server that kept running stops all writes | fixed |
+| [1860](1860-audit-chases-flood-a-host.md) | the audit's chases keep a slow host flooded | fixed |
+| [1900](1900-advertisement-changes-a-tests-mtu.md) | a router advertisement changes a test's MTU, and fails CI | fixed |
+| [1901](1901-vm-groups-undoes-a-rivals-untracked.md) | `perch vm groups` undoes a change of `untracked` that is made at the same moment | partly fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |
