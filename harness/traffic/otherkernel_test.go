@@ -23,7 +23,7 @@ func TestOnAnOlderStockKernel(t *testing.T) {
 	for program, debianPackage := range map[string]string{"qemu-system-x86_64": "qemu-system-x86", "busybox": "busybox-static", "depmod": "kmod"} {
 		labtest.Need(t, program, debianPackage)
 	}
-	const kernelPackage, lateChecksums = "../../internal/host/kernel", "CannotChangeAPort|ChangesNothingThatWasChecked|IsFragmentedIfItMayBe"
+	const kernelPackage, lateChecksums = "../../internal/host/kernel", "CannotChangeAPort|ChangesNothingThatWasChecked|IsFragmentedIfItMayBe|JustTooBig"
 	for name, run := range map[string]struct {
 		kernel, pkg string
 		args        []string

@@ -14,7 +14,14 @@ With a segment size that is a multiple of 8, the program took it for an old gues
 
 ## Fix
 
-With "don't fragment" it cannot be that. Without the flag the doubt stays, and the packet goes on.
+The first fix went by "don't fragment". A tester then showed that a socket with default settings does not set that flag on such a send: 0 of 40 datagrams arrived, with no error.
+
+The program now asks Linux to make room for no bytes in a packet that may be too big. Linux refuses that for a datagram that is to be fragmented, and allows it for one that is to be segmented.
+To send a copy on and answer too was not built: an old guest with the right MTU would get an error for every large datagram.
+
+## What it cost
+
+One more call for each send that an old guest leaves to the host to fragment.
 
 ## Test
 

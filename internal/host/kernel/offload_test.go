@@ -87,11 +87,14 @@ func TestDatagramsThatAreJustTooBigAreAnswered(t *testing.T) {
 	const ethernet, segment = 14, 1440 // with its headers, 4 bytes too many
 	m := newAmbush(t)
 	guest := m.a.startVirtio(blue, "10.0.0.5")
-	must(t, guest.send(offload{unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, unix.VIRTIO_NET_HDR_GSO_UDP_L4, ethernet + 28, segment, ethernet + 20, 6},
-		packet{from: guest.Addr, to: m.victim.Addr, fragment: dontFragment, payload: padded(3 * segment)}.bytes()))
-	m.nothingArrives()
-	if c := m.a.counters().Ports[guest.Port]; c.Drops[forward.TooBig] != 1 || c.Drops[forward.NoMemory] != 0 || c.LastSize != segment+28 {
-		t.Errorf("the port's counters are %+v", c)
+	m.victim.listen(9)                                // or it would answer with an error
+	for i, flags := range []uint16{dontFragment, 0} { // a socket with default settings sets none
+		must(t, guest.send(offload{unix.VIRTIO_NET_HDR_F_NEEDS_CSUM, unix.VIRTIO_NET_HDR_GSO_UDP_L4, ethernet + 28, segment, ethernet + 20, 6},
+			packet{from: guest.Addr, to: m.victim.Addr, fragment: flags, payload: padded(3 * segment)}.bytes()))
+		m.nothingArrives()
+		if c := m.a.counters().Ports[guest.Port]; c.Drops[forward.TooBig] != uint64(i+1) || c.Drops[forward.NoMemory] != 0 || c.LastSize != segment+28 {
+			t.Errorf("with the flags %#x, the port's counters are %+v", flags, c)
+		}
 	}
 }
 

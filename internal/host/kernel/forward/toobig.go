@@ -18,12 +18,6 @@ func (b builder) ifTooBig(host *Addr, ip datagram, then func(size bpf.Value, mtu
 	b.If(bpf.Ne(&b.skb.SegmentSize, 0), func() {
 		t := ip.Transport()
 		header := b.Let(udpSize) // or, of the same size, IPv6's fragment header
-		if !ip.Is6() {
-			// A guest may have the host cut UDP into datagrams, each with a header, or into fragments, whose size is a multiple of 8
-			// and which "don't fragment" rules out. If it could be either, the packet goes on, and at worst the uplink drops it.
-			fragments := bpf.All(bpf.Eq(bpf.And(&b.skb.SegmentSize, 7), 0), bpf.Eq(bpf.And(&ip.V4.Fragment, packet.DontFragment), 0))
-			b.If(fragments, func() { b.Set(header, 0) })
-		}
 		b.If(bpf.Eq(t.Protocol, unix.IPPROTO_TCP), func() {
 			b.Set(header, bpf.ShiftLeft(bpf.ShiftRight(read[uint8](b, bpf.Add(t.At, tcpDataOffset)), 4), 2))
 		})
@@ -33,9 +27,24 @@ func (b builder) ifTooBig(host *Addr, ip datagram, then func(size bpf.Value, mtu
 	})
 	b.If(bpf.Above(size, &b.settings.LeastMTU), func() {
 		mtu, known := findWhole(b, b.maps.MTUs, host)
-		b.If(bpf.All(known, bpf.Above(size, mtu)), func() { then(size, mtu) })
+		b.If(bpf.All(known, bpf.Above(size, mtu)), func() {
+			if !ip.Is6() {
+				b.ifCutIntoFragments(func() { b.Set(size, bpf.Add(size, -udpSize)) }) // they share one header
+			}
+			b.If(bpf.Above(size, mtu), func() { then(size, mtu) })
+		})
 	})
 }
+
+// ifCutIntoFragments runs then if a guest has left it to the host to cut UDP into fragments, and not into datagrams.
+// A program cannot read which. But Linux refuses to make room in the first kind alone, even for no bytes.
+func (b builder) ifCutIntoFragments(then func()) {
+	b.If(bpf.Ne(&b.skb.SegmentSize, 0), func() {
+		b.If(bpf.Ne(b.Call(asm.FnSkbAdjustRoom, bpf.AddressOf(b.skb), 0, behindEthernet, unix.BPF_F_ADJ_ROOM_FIXED_GSO), 0), then)
+	})
+}
+
+const behindEthernet = 1 // BPF_ADJ_ROOM_MAC
 
 func (b builder) countTooBig(size bpf.Value) {
 	b.Set(&b.counters.LastSize, size)
@@ -151,7 +160,6 @@ func (b builder) makeTooBig4(ip *packet.IPv4, mtu *uint64) {
 // cutTo shortens a frame whose bytes are no longer needed. Linux does not cut the tail off one
 // that a guest on a veth has put in a tunnel of its own, so that loses its middle instead.
 func (b builder) cutTo(length int) {
-	const behindEthernet = 1 // BPF_ADJ_ROOM_MAC
 	b.If(bpf.Ne(b.Call(asm.FnSkbChangeTail, bpf.AddressOf(b.skb), length, 0), 0), func() {
 		b.change(asm.FnSkbAdjustRoom, bpf.Add(bpf.Mul(&b.skb.Len, -1), length), behindEthernet, 0)
 	})
