@@ -172,6 +172,16 @@ groups:
             'perch status' names them, and says what to do. Most often a firewall drops UDP 4790,
             or accepts it only by a rule that asks for a connection's state.
 
+      - alert: PerchTunnelPathsFailing
+        expr: max by (fault) (perch_tunnel_paths_failing) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The tunnel fails between some hosts ({{ $value }}, {{ $labels.fault }}), so their VMs lose packets.
+          advice: >-
+            'perch status' names them, and says what to do. Most often a firewall between racks drops UDP 4790,
+            or a link has a lower MTU than the hosts.
+
       - alert: PerchPortsMissing
         expr: max(perch_ports_missing) > 0
         for: 2m

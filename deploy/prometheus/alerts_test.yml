@@ -136,6 +136,7 @@ tests:
       - {series: 'perch_hosts_not_forwarding{instance="a",fault="output_blocked"}', values: 0x60}
       - {series: 'perch_ports_missing{instance="a"}', values: 1x60}
       - {series: 'perch_ports_without_carrier{instance="a"}', values: 1x60}
+      - {series: 'perch_tunnel_paths_failing{instance="a",fault="hosts_cut_apart"}', values: 8x60}
     promql_expr_test:
       - expr: *firing
         eval_time: 3m
@@ -143,6 +144,7 @@ tests:
           - {labels: '{alertname="PerchHostsNotForwarding"}', value: 1}
           - {labels: '{alertname="PerchPortsMissing"}', value: 1}
           - {labels: '{alertname="PerchPortsWithoutCarrier"}', value: 1}
+          - {labels: '{alertname="PerchTunnelPathsFailing"}', value: 1}
 
   - name: a reflector with every trouble that leaves it running
     interval: 15s

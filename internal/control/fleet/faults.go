@@ -66,12 +66,18 @@ func (checks SelfChecks) CountNoCarrier(due route.Seq) int {
 // WriteMetrics adds the hosts' faults to a page, and the ports without a carrier of the VMs placed up to a seq.
 func (checks SelfChecks) WriteMetrics(p *monitor.Page, due route.Seq) {
 	var hosts [wire.Faults]int
+	var unreached, onlySmall int
 	for _, check := range checks {
 		hosts[check.Fault]++
+		unreached += len(check.Pairs.Unreached)
+		onlySmall += len(check.Pairs.OnlySmall)
 	}
 	p.Family("perch_hosts_not_forwarding", "gauge", "Hosts that have found that they exchange no tenants' packets with other hosts.")
 	for fault := wire.NoFault + 1; fault < wire.Faults; fault++ {
 		p.Sample(fmt.Sprintf("perch_hosts_not_forwarding{fault=%q}", fault), float64(hosts[fault]))
 	}
+	p.Family("perch_tunnel_paths_failing", "gauge", "Paths from one host to another on which the first has found that the tunnel fails.")
+	p.Sample(`perch_tunnel_paths_failing{fault="hosts_cut_apart"}`, float64(unreached))
+	p.Sample(`perch_tunnel_paths_failing{fault="large_packets_lost"}`, float64(onlySmall))
 	p.Gauge("perch_ports_without_carrier", "VMs placed over 3 s ago whose ports have nothing at the other end.", float64(checks.CountNoCarrier(due)))
 }
