@@ -846,7 +846,7 @@ The last column shows how often a single flow of run 27, of every twentieth, had
 | Within 2 s, the sender was late with another change | 66 | 59 | 172 | 1,313 |
 | None | 63 | 21 | 26 | 4,356 |
 
-Seventeen of those with no sign were read. In 15, one probe left 3.0 s after a change of the prefix or of a member. The other two came while emptied agents were getting ready.
+Seventeen of those with no sign were read. In 14, one probe left 3.0 s after a change of the prefix, and went to a VM of its previous version. Two came while emptied agents were getting ready, and one as the lab fell behind.
 So none shows converged hosts that disagree, though that is not proved of each. One late probe counts many times, as others are compared with it.
 
 **Run 27's 65 violations of D10** were lateness too. In 58 the host had a route older than it was owed when it was cut off, in five a withdrawal without the new route, and in two it took news from before the cut (P5).
@@ -856,5 +856,7 @@ So none shows converged hosts that disagree, though that is not proved of each. 
 `--seed 58260 --hosts 400 edges-lost+edges-flicker+pod-cut-off`, with the fixes of bugs 1263 and 1860, at a lowered priority and load averages of 180 to 290. It was not void. A try of all of `pods` before it ran out of time.
 
 - `edges-lost` was clean, and no flow broke D107.
-- `edges-flicker` broke B3, B10, D4, D5, D100 and D105. Of D4's, 784 were late changes, all from the last phase, whose freezes last 700 ms. In those seconds 547 packets took over 1 s from host to host, so the hosts lacked processors too.
+- `edges-flicker` broke B3, B10, D4, D5, D100 and D105. Of D4's, 784 were late changes, all seen within 2 s, as the last phase ended. Around then 547 packets took over 1 s from host to host, so the hosts lacked processors too.
 - `pod-cut-off` broke D10 four times, by bug P5.
+
+`edges-flicker` was then run alone, at load averages of over 300, and was void. Requests took over 5 s before its first fault. It broke B3, B10, D3, D4, D5, D100, D105 and D107.

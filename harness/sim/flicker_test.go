@@ -4,6 +4,8 @@ import (
 	"io"
 	"testing"
 	"time"
+
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 )
 
 // Bug 782. Every edge passes each message on, but late, so no session is ever silent. The hosts can dial the reflectors, and so no change may be late.
@@ -40,25 +42,49 @@ func TestEdgesThatFlicker(t *testing.T) {
 	})
 }
 
+// Bug 782. Few seeds show it, and a change to the protocol may change which.
+func TestEdgesThatFlickerAndReadNothingForSeconds(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "782", Failure: "though no fault touched either", Sometimes: true}, func() error {
+		return runWithSlowEdges(810, nil, func(w *world) {
+			frozen := 300*time.Millisecond + w.upTo(450*time.Millisecond)
+			var flicker func()
+			flicker = func() {
+				for _, e := range w.edges {
+					e.frozenUntil = w.now + frozen
+					if w.IntN(2) == 0 {
+						e.deafUntil = w.now + 2*frozen
+					}
+				}
+				w.after(frozen+2*time.Millisecond, flicker)
+			}
+			flicker()
+		})
+	})
+}
+
 func playWithSlowEdges(t *testing.T, slowDown func(*world)) {
 	playSeeds(t, func(seed uint64, trace io.Writer) error {
 		if seed%15 != 0 && trace == nil {
 			return nil
 		}
-		w := newWorld(seed, 3, 3, trace)
-		w.hasPods = true
-		w.setUp()
-		w.run(2*convergeWithin + w.upTo(time.Second))
-		w.truth.steady = true
-		slowDown(w)
-		for range 6 {
-			w.writeInBursts(w.upTo(time.Second))
-			w.write()
-			w.run(convergeWithin)
-			w.checkConverged()
-		}
-		return w.verdict(seed)
+		return runWithSlowEdges(seed, trace, slowDown)
 	})
+}
+
+func runWithSlowEdges(seed uint64, trace io.Writer, slowDown func(*world)) error {
+	w := newWorld(seed, 3, 3, trace)
+	w.hasPods = true
+	w.setUp()
+	w.run(2*convergeWithin + w.upTo(time.Second))
+	w.truth.steady = true
+	slowDown(w)
+	for range 6 {
+		w.writeInBursts(w.upTo(time.Second))
+		w.write()
+		w.run(convergeWithin)
+		w.checkConverged()
+	}
+	return w.verdict(seed)
 }
 
 // Bug 782 again. At one thaw an echo gets through in both directions, but the answers to the

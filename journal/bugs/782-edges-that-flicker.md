@@ -1,6 +1,6 @@
 # Bug 782: edges that are slow but never silent make changes late
 
-State: fixed
+State: partly fixed
 
 Found by the check from outside, in [run 22](../outside-checks.md).
 
@@ -29,3 +29,13 @@ Seed 3 had one host absent for 1.4 s, and one write got 409. A lab of 40,000 hos
 With the fix of [bug 1002](1002-needless-dial-when-one-edge-is-lost.md), the seeds 3 and 4 were clean.
 
 `TestEdgesThatFlickerUnevenlyGetNoHostCalledDown` was written to show that absence in the simulator, and passed with 150 seeds. So its cause is not established.
+
+## What is left
+
+The simulator does lose a host if each edge freezes for 300 to 750 ms at a time, and at half of its thaws reads nothing from its hosts. Of 600 seeds, one lost a host and one had a late change.
+In the first, no edge read for 2 s. One echo that had left before then came just in time, so that session counted as working for 2.5 s.
+By then the host had a new session through another edge, which counted before it had echoed anything. So the host never fell back. The audit's own pattern of freezes passed with 100 seeds.
+
+One cure was tried, and not kept: an edge that was slow as its session ended counts as slow in the next. The same seed failed, and so did two others.
+
+`TestAHostThatNoReflectorHearsFallsBackWithinTheHoldTime` and `TestEdgesThatFlickerAndReadNothingForSeconds` are expected to fail. See also [run 31](../outside-checks.md).

@@ -324,7 +324,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [774](774-trunk-ended-for-the-reflectors-delay.md) | a reflector ends a trunk for its own delay | fixed |
 | [780](780-prefix-changes-under-a-copy.md) | an agent crashed if a prefix changed while it saved its table | fixed |
 | [781](781-prefix-changes-behind-a-headless-host.md) | a prefix changes behind a headless host, which then loses its flows | partly fixed |
-| [782](782-edges-that-flicker.md) | edges that are slow but never silent make changes late | fixed |
+| [782](782-edges-that-flicker.md) | edges that are slow but never silent make changes late | partly fixed |
 | [790](790-a-lease-fails-on-the-previous-release.md) | a guest's lease fails on a host of the previous release | fixed |
 | [791](791-a-stopped-gateway-is-still-heard.md) | the next VM at a stopped gateway's address passes for a gateway | fixed |
 | [800](800-seats-refuse-a-burst.md) | a burst that the log keeps up with is refused for want of seats | fixed |

@@ -1,10 +1,12 @@
 package speaker
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/protocol/liveness"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -40,6 +42,30 @@ func TestAHostLeavesEdgesThatSpeakButAreSlow(t *testing.T) {
 
 	h.pass(holdDown+time.Second, 1, 2, 3)
 	h.expect("11 - 13")
+}
+
+// Bug 782. The edges pass on nothing of the host's after its first tick, but for the opening of one new session.
+func TestAHostThatNoReflectorHearsFallsBackWithinTheHoldTime(t *testing.T) {
+	knownbug.Expect(t, knownbug.Bug{ID: "782", Failure: "has not fallen back"}, func() error {
+		h := newPodded(t, podOf("east", 1, 11, 12, 13))
+		for began := h.now; h.now < began+liveness.Hold; h.now += 50 * time.Millisecond {
+			unheard := h.now - began
+			if unheard%liveness.Keepalive == 0 {
+				h.Tick(h.now)
+			}
+			if unheard == 2100*time.Millisecond {
+				h.Disconnect(3, h.now)
+				h.connect(3, 13)
+			}
+			for id := uint32(1); id <= 3; id++ {
+				h.tell(id, &wire.Keepalive{Spin: id == 1 && unheard > time.Second}) // one echo is just in time
+				if h.DirectWait(id, h.now) <= 0 {
+					return nil
+				}
+			}
+		}
+		return errors.New("the host has not fallen back")
+	})
 }
 
 // Bug 840.
