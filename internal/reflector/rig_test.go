@@ -127,9 +127,15 @@ func newRig(t *testing.T) *rig {
 	}
 	r.startHost(r.create(pki.Host, 1, r.roster))
 	r.startHost(r.create(pki.Host, 2, r.roster))
+	r.eventually("both hosts are up", func() bool { return r.isUp("host-1") && r.isUp("host-2") })
 	must(r.client.Start(t.Context(), "blue", "web", "host-1"))
 	r.eventually("host-2 reaches web", func() bool { return r.probe(2) == 1 })
 	return r
+}
+
+func (r *rig) isUp(host string) bool {
+	h, err := r.client.Host(r.Context(), host)
+	return err == nil && h.State == api.Up
 }
 
 func (r *rig) newClient(token string) *api.Client {

@@ -47,6 +47,7 @@ func (s *site) inhabit(flags string) (*api.Client, api.Tenant) {
 	for n := 1; n <= 3; n++ {
 		s.join(fmt.Sprint("host-", n), 10+n, "")
 	}
+	s.awaitReflectors("control-1")
 	s.awaitHosts(3)
 	client := s.client().Converged()
 	s.Cleanup(client.Close)

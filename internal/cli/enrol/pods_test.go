@@ -77,6 +77,7 @@ func (s *site) foundFleet(reflectors int, flags string) {
 	for i := 1; i <= reflectors; i++ {
 		s.joinEdge(fmt.Sprint("edge-", i), "east", fmt.Sprint("reflector-", i), 20+i)
 	}
+	s.awaitReflectors("control-1")
 	s.awaitHosts(3)
 	s.run("perch tenant create blue 10.0.0.0/16")
 }

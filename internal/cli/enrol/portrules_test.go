@@ -10,10 +10,11 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/knownbug"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
 
 // Bugs 1224 and 1225. After the backup a group is narrowed, an open VM joins it, and two VMs start, of which one is in it.
@@ -76,6 +77,18 @@ func TestARestoreOpensNothingThatWasClosed(t *testing.T) {
 	}
 }
 
+// awaitSavedGroups waits until a reflector has on its disk the groups as of a seq.
+func (s *site) awaitSavedGroups(reflector string, seq route.Seq) {
+	s.Helper()
+	s.eventually("the reflector has saved the groups", func() bool {
+		data, _ := os.ReadFile(filepath.Join(s.dir, reflector+"-data", "groups"))
+		records := wire.NewRecords("groups 1")
+		_, m, _ := records.Next(data)
+		image, ok := m.(*wire.Image)
+		return ok && image.Seq >= seq
+	})
+}
+
 // Bugs 1225 and 1570. After the backup a group is narrowed, and three open VMs join it, of which one is then parked and one stopped.
 func TestARestoreOpensNothingOnceEveryReflectorHasRestarted(t *testing.T) {
 	s := newSite(t)
@@ -106,9 +119,10 @@ func TestARestoreOpensNothingOnceEveryReflectorHasRestarted(t *testing.T) {
 	}
 	s.run("perch vm park blue/parked")
 	s.run("perch vm stop blue/stopped")
-	s.run("perch group set blue/db out --wait")
+	var narrowed api.Group
+	must(0, json.Unmarshal([]byte(s.run("perch group set blue/db out --wait --json")), &narrowed))
 	s.stop("control-1")
-	time.Sleep(3 * time.Second) // by which the reflector has saved the groups
+	s.awaitSavedGroups("reflector-1", route.Seq(narrowed.Seq))
 	s.stop("reflector-1")
 	s.again("reflector-1")
 	advice := s.restoreOnceReflectorsAnswer("backup")

@@ -110,6 +110,7 @@ func TestHostsFollowARestoreThatForgetsEveryReflector(t *testing.T) {
 	s.start("control-2", s.run("perch restore backup --node-dir control-2 --data-dir control-2-data --name control-2 --address IP.2 --forget reflector-1,reflector-2"), "")
 	s.eventually("control-2 invites a reflector", func() bool { _, err := s.try("perch invite reflector"); return err == nil })
 	s.join("reflector-3", 7, "")
+	s.awaitReflectors("control-2")
 	s.awaitHosts(3)
 	s.run("perch vm move blue/web host-2")
 	s.goesTo(blue, web, 2, 1, 2, 3)
