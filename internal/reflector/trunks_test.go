@@ -138,7 +138,10 @@ func TestABadTrunkEndsAndHarmsNobodyElse(t *testing.T) {
 		"silent for too long":    &wire.Bundle{Records: []byte(openHost3)},
 	} {
 		conn := r.dialTrunk(1)
-		conn.Send(m)
+		// A large frame must be refused at its header. To write its rest could fail, and close this end before the reason is read.
+		frame := wire.Encode(m)
+		conn.QueuePart(frame, 0, min(len(frame), 512))
+		conn.Flush()
 		r.checkReason("a trunk", refusal(conn, nil), want)
 	}
 
