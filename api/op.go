@@ -62,7 +62,7 @@ type Op struct {
 	Standby List   `json:"standby,omitzero" required:"false"`
 	DNS     List   `json:"dns,omitzero" required:"false"`
 
-	DespiteHeadless bool `json:"despite_headless,omitempty" doc:"For put_prefix, as in its own request."`
+	DespiteHeadless bool `json:"despite_headless,omitempty"`
 
 	Rules     Rules `json:"rules,omitzero" required:"false"`
 	Groups    List  `json:"groups,omitzero" required:"false"`

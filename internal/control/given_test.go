@@ -37,6 +37,7 @@ func TestAValueThatIsMissingNullOrEmptyIsRefusedAloneAndInABatch(t *testing.T) {
 		{setGroups, "groups", []string{absent, null}},
 		{untrack, "untracked", []string{null}},
 		{write{"PUT " + blue + "/prefixes/p", `"cidr":"100.64.0.0/16"`, "", `"op":"put_prefix","tenant":"blue","name":"p"`}, "via", []string{absent, null}},
+		{write{"PUT " + blue + "/prefixes/p", `"cidr":"100.64.0.0/16","via":[]`, "", `"op":"put_prefix","tenant":"blue","name":"p"`}, "despite_headless", []string{null}},
 		{write{"PUT " + blue + "/dhcp", "", "", `"op":"put_dhcp","tenant":"blue"`}, "dns", []string{absent, null}},
 		{write{"PUT " + blue + "/groups/web", "", "", `"op":"put_group","tenant":"blue","name":"web"`}, "rules", []string{absent, null}},
 		{write{"PUT " + blue + "/quota", "", "", `"op":"set_quota","tenant":"blue"`}, "max_vms", []string{absent, null}},

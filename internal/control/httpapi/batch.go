@@ -19,7 +19,7 @@ type batch struct {
 // Batch is api.Batch as the server reads it.
 type Batch struct {
 	Ops    []Op `json:"ops" nullable:"false" minItems:"1" maxItems:"1000"`
-	Atomic bool `json:"atomic,omitempty" doc:"If any op would be refused, none is saved: that op gets its own refusal, and the others 424. Limits on VMs and prefixes are judged on the whole, and those on groups at each op."`
+	Atomic bool `json:"atomic,omitempty" doc:"If any op would be refused, none is saved: that op gets its own refusal, and the others 424. Limits are judged on the whole, but below level 12 those on groups are judged at each op."`
 }
 
 // batchHandlers make many writes in one request.

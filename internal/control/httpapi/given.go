@@ -56,6 +56,8 @@ type Op struct {
 	Rules     given[api.Rules] `json:"rules,omitzero" nullable:"false" doc:"Needed for put_group."`
 	Groups    given[api.List]  `json:"groups,omitzero" nullable:"false" doc:"Needed for set_groups. A start may name them too."`
 	Untracked given[bool]      `json:"untracked,omitzero"`
+
+	DespiteHeadless given[bool] `json:"despite_headless,omitzero" doc:"For put_prefix, as in its own request."`
 }
 
 // read returns the op, and its refusal if a value is missing, null or empty.
@@ -72,6 +74,7 @@ func (op Op) read() (api.Op, *api.Problem) {
 	read.Rules = op.Rules.value
 	read.Groups = op.Groups.value
 	read.Untracked = op.Untracked.value
+	read.DespiteHeadless = op.DespiteHeadless.value
 
 	var problem *api.Problem
 	switch op.Verb {
@@ -85,7 +88,7 @@ func (op Op) read() (api.Op, *api.Problem) {
 	case api.PutHost, api.SetPod:
 		problem = optionalText("pod", op.Pod)
 	case api.PutPrefix:
-		problem = required("via", op.Via, "a list of VMs, or an empty one for none")
+		problem = cmp.Or(required("via", op.Via, "a list of VMs, or an empty one for none"), optional("despite_headless", op.DespiteHeadless))
 	case api.PutDHCP:
 		problem = required("dns", op.DNS, "a list of addresses, or an empty one for none")
 	case api.PutGroup:

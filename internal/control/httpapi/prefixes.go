@@ -39,7 +39,7 @@ type (
 			Via     given[api.List] `json:"via" nullable:"false" doc:"The names of up to 48 VMs of the tenant, which share the prefix's flows. With no VM here or in standby, its packets are dropped."`
 			Standby []string        `json:"standby,omitempty" doc:"Up to 16 more, which get its flows while none in via can."`
 
-			DespiteHeadless bool `json:"despite_headless,omitempty" doc:"Takes some of a headless host's VMs out, or puts back one that left while it was headless, where that would get 409. The other VMs on that host go on sending as before. Needs level 12."`
+			DespiteHeadless given[bool] `json:"despite_headless,omitzero" doc:"Takes some of a headless host's VMs out, or puts back one that left while it was headless, where that would get 409. The other VMs on that host go on sending as before. Needs level 12."`
 		}
 	}
 	deletePrefix struct {
@@ -127,8 +127,8 @@ func (h *prefixHandlers) getPrefix(ctx context.Context, in *PrefixPath) (*foundP
 
 func (h *prefixHandlers) putPrefix(ctx context.Context, in *putPrefix) (*saved[api.Prefix], error) {
 	r, err := writeGiven(ctx, h.writer, in.WriteOptions, Op{
-		Op:  api.Op{Verb: api.PutPrefix, Tenant: in.Tenant, Name: in.Name, CIDR: in.Body.CIDR, Standby: api.ListOf(in.Body.Standby...), DespiteHeadless: in.Body.DespiteHeadless},
-		Via: in.Body.Via,
+		Op:  api.Op{Verb: api.PutPrefix, Tenant: in.Tenant, Name: in.Name, CIDR: in.Body.CIDR, Standby: api.ListOf(in.Body.Standby...)},
+		Via: in.Body.Via, DespiteHeadless: in.Body.DespiteHeadless,
 	})
 	return &saved[api.Prefix]{r.Status, r.Prefix}, err
 }
