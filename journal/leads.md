@@ -13,6 +13,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U31, U46, 643 | Recovery took 15.6 s; changes took 17 s after a heal, and 3.27 s in `cuts`. [Run 30](outside-checks.md) had no late change in `cuts`, but such collapses in two other workloads. In one, the reflectors were measured to get under half of their usual processor time | Give the servers and reflectors cores of their own, and repeat it |
 | U42 | A cold start on 19 machines had 48 wrong answers | Repeat it with delay on the links |
 | U44 | One flow went to two VMs, in starved runs. [In three records](outside-checks.md), 1,156 of 1,266 came with other signs of a host that had not converged | Find one in a run that misses no deadline |
+| | By reading, `HostsLeft` finds no old host for a move that is repeated with no key, so its wait can end before all hosts check that host's sources | Script it, as for bug 1831 |
 | U60 | With 0.6 s for every sync, a change of a VM's groups got 504 once in six, while moves succeeded | It first waits up to 1 s for a barrier and a rehearsal. Run `slow-disks-fail-no-request` with `CASE=groups` |
 | U45 | Servers lost their leader when all reflectors restarted | Profile the making of the image |
 | U52 | A trace by address walks its tenant's VMs under the lock that writes need | With 400,000 VMs it took 23 to 40 ms on a crowded machine, which breaks no deadline. Walk a copy |

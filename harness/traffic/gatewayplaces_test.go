@@ -3,6 +3,7 @@ package traffic
 import (
 	"errors"
 	"fmt"
+	"net/netip"
 	"regexp"
 	"slices"
 	"strconv"
@@ -222,4 +223,20 @@ func TestAGatewayTakesNoPlainVMOfADefaultRouteForAnother(t *testing.T) {
 	b.two.argv = append(b.two.argv, "--state-dir", t.TempDir(), "--prefix", "partner")
 	b.startService(&b.two)
 	b.within(patience, "the plain VM's prefix was announced", func() bool { return strings.Contains(b.run(b.two.guest, "ip route show table 113"), pool) })
+}
+
+// Bug 1827.
+func TestAWayOutInsideAVMsPrefixLeadsOut(t *testing.T) {
+	b := newTwoGateways(t)
+	partner := lan(internet).Masked()
+	around := netip.PrefixFrom(internet, partner.Bits()-1).Masked().String()
+	b.setPrefix("blue/partner", partner.String(), "gw-1", "gw-2")
+	b.setPrefix("blue/sites", around, "vm")
+	b.awaitRoute("blue", around, b.one, b.two)
+	b.talk("by a prefix inside another")
+
+	b.converge(api.Op{Verb: api.DeletePrefix, Tenant: "blue", Name: "sites"})
+	b.within(patience, "the hole had gone", func() bool {
+		return !strings.Contains(b.run(b.one.guest, "ip rule")+b.run(b.one.guest, "ip route show table 112"), partner.String())
+	})
 }

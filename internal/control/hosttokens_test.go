@@ -173,6 +173,19 @@ func TestAHostsMoveCountsFromItsGuestsArrival(t *testing.T) {
 	}
 }
 
+// Bug 1829.
+func TestAHostsStartCountsFromItsGuestsArrival(t *testing.T) {
+	t.Parallel()
+	r, _ := ticketWorld(t)
+	db := must(r.client.Placement(t.Context(), "blue", "db"))
+	must(r.client.Do(t.Context(), api.Op{Verb: api.Stop, Tenant: "blue", VM: "db"}))
+	w := r.curl("POST /v1/tenants/blue/vms", fmt.Sprintf(`{"name":"db","host":"host-1","port":%q}`, db.VM.Port),
+		"Authorization: Bearer "+r.grant("late", firstHost), api.TicketsHeader+": "+db.Ticket, api.HeldUpHeader+": 3600000")
+	if p := must(r.client.Placement(t.Context(), "blue", "db")); p.AgeMillis == nil || *p.AgeMillis < 3_000_000 {
+		t.Errorf("the start got %d %s, and left %+v", w.Code, w.Body, p)
+	}
+}
+
 // Bug 1191.
 func TestAHostsTokenReadsTheVersion(t *testing.T) {
 	t.Parallel()

@@ -68,6 +68,7 @@ type gateway struct {
 	foundAt netip.Addr
 
 	forwarded, announced table
+	holes                holes
 	rescanDue            bool // BIRD may have missed a change of announced
 
 	peers    *peers                   // nil while there is no device
@@ -113,6 +114,7 @@ func newGateway(client *api.Client, b *bird, config Config, f family) *gateway {
 		foreign:   foreigners{claims: map[netip.Addr]string{}},
 		memory:    memory{file: filepath.Join(config.StateDir, "tenant"+f.suffix+".json"), owner: config.Tenant + "/" + config.VM + " in " + config.Prefix},
 		forwarded: table{id: forwardingTable, family: f, nextHop: f.nextHop},
+		holes:     holes{routes: table{id: forwardingTable, family: f, throws: true}},
 		announced: table{id: announcedTable, family: f},
 	}
 	var err error
@@ -159,6 +161,9 @@ func (g *gateway) noteVM(n vmNotice) {
 		delete(g.tenant.Gateways, n.name)
 		delete(g.tenant.Peers, n.name)
 		delete(g.tenant.Foreign, n.name)
+	}
+	if n.stopped {
+		g.forgetCompanion(n.name)
 	}
 	g.stale = g.stale || endsGateway || g.inwardVMs[n.name]
 }
@@ -369,10 +374,12 @@ func (g *gateway) hearState(m message) {
 
 // setRoutes routes the tenant's addresses to it and, if the gateway may, has BIRD announce them.
 func (g *gateway) setRoutes(hasRouter bool) error {
-	var all, served []netip.Prefix
+	var all, served, holes []netip.Prefix
 	if g.device != 0 {
 		all, served = g.tenant.routes()
+		holes = g.tenant.Holes
 	}
+	noHoles := g.holes.set(g.device, holes)
 	_, notForwarded := g.forwarded.set(g.device, all)
 	// Perch drops what a VM that is not in the prefix sends from outside, so only one that is may draw the router's packets.
 	if !hasRouter || !g.tenant.lists(g.VM) || g.isCutOff() {
@@ -383,7 +390,7 @@ func (g *gateway) setRoutes(hasRouter bool) error {
 	if changed || g.rescanDue {
 		g.rescanDue = g.bird.rescan(g.family) != nil // hasRouter reports what is wrong with BIRD
 	}
-	return errors.Join(notForwarded, notAnnounced)
+	return errors.Join(noHoles, notForwarded, notAnnounced)
 }
 
 // stop loses no packet. The gateway first withdraws its routes and becomes a standby. As that it still

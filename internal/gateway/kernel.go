@@ -25,6 +25,8 @@ const (
 	ownProtocol = 112
 	// ownMetric is below BIRD's 32, so that a router's route never replaces the tenant's own.
 	ownMetric = 16
+	// throwMetric is above BIRD's, so that a router's route for just that prefix is used.
+	throwMetric = 64
 	// lastResortHops is the hop limit by which BIRD knows a route that it is to announce as a last resort.
 	lastResortHops = 255
 	// apiMark is on the packets that go to the API, which so use routersTable.
@@ -52,6 +54,7 @@ type table struct {
 	id      int
 	family  family
 	nextHop netip.Addr // zero for routes that name only the device
+	throws  bool       // the routes lead nowhere, and have Linux go on with its next rule
 
 	known  bool // Linux was given just these routes, by this device.
 	device int
@@ -113,7 +116,9 @@ func (t *table) write(cidrs []netip.Prefix) error {
 	}
 	for cidr, device := range have {
 		route := t.route(cidr)
-		route.LinkIndex = device
+		if !t.throws {
+			route.LinkIndex = device
+		}
 		if err := linux.RouteDel(route); err != nil && !errors.Is(err, unix.ESRCH) {
 			return err
 		}
@@ -132,7 +137,7 @@ func (t *table) read(linux *netlink.Handle) (map[netip.Prefix]int, error) {
 	}
 	own := &netlink.Route{Table: t.id, Protocol: ownProtocol}
 	err := linux.RouteListFilteredIter(t.family.number, own, netlink.RT_FILTER_TABLE|netlink.RT_FILTER_PROTOCOL, func(r netlink.Route) bool {
-		if cidr, err := netip.ParsePrefix(r.Dst.String()); err == nil {
+		if cidr, err := netip.ParsePrefix(r.Dst.String()); err == nil && t.throws == (r.Type == unix.RTN_THROW) {
 			have[cidr] = r.LinkIndex
 		}
 		return true
@@ -141,13 +146,21 @@ func (t *table) read(linux *netlink.Handle) (map[netip.Prefix]int, error) {
 }
 
 func (t *table) route(cidr netip.Prefix) *netlink.Route {
-	r := &netlink.Route{Table: t.id, Protocol: ownProtocol, Priority: ownMetric, LinkIndex: t.device,
-		Dst: &net.IPNet{IP: cidr.Addr().AsSlice(), Mask: net.CIDRMask(cidr.Bits(), cidr.Addr().BitLen())}}
+	r := &netlink.Route{Table: t.id, Protocol: ownProtocol, Priority: ownMetric, LinkIndex: t.device, Dst: ipNet(cidr)}
+	if t.throws {
+		r.Type = unix.RTN_THROW
+		r.Priority = throwMetric
+		r.LinkIndex = 0
+	}
 	if t.nextHop.IsValid() {
 		r.Gw = t.nextHop.AsSlice()
 		r.SetFlag(netlink.FLAG_ONLINK)
 	}
 	return r
+}
+
+func ipNet(cidr netip.Prefix) *net.IPNet {
+	return &net.IPNet{IP: cidr.Addr().AsSlice(), Mask: net.CIDRMask(cidr.Bits(), cidr.Addr().BitLen())}
 }
 
 var errDeviceDown = errors.New("the VM's interface is down")

@@ -5,6 +5,7 @@ import (
 	"encoding/pem"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"net/netip"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 )
 
 // A site is an API with the tenant blue, whose gateways one and two are in the prefixes default and partner.
@@ -99,6 +101,17 @@ func (s *site) setStandby(name, via, standby string) {
 	s.write(name, []string{via}, []string{standby})
 }
 
+func (s *site) backUp() (restore func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	saved := maps.Clone(s.prefixes)
+	return func() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.prefixes = saved
+	}
+}
+
 func (s *site) expect(name string, via ...string) {
 	s.Helper()
 	s.mu.Lock()
@@ -149,7 +162,7 @@ func (s *site) takeOneOut() place {
 	return r.Place
 }
 
-// Bugs 1551, 1664 and 1820.
+// Bugs 1551, 1664, 1820 and 1828.
 func TestAGatewayGoesBackOnlyWhereAGatewayTookItOut(t *testing.T) {
 	for name, c := range map[string]struct {
 		meanwhile func(s *site, one *gateway)
@@ -220,6 +233,35 @@ func TestAGatewayGoesBackOnlyWhereAGatewayTookItOut(t *testing.T) {
 			defer s.mu.Unlock()
 			s.write("partner", nil, []string{"upf"})
 		}, nil},
+		"the operator emptied the prefix after it left": {func(s *site, one *gateway) {
+			s.step(one, out)
+			s.set("partner")
+		}, nil},
+		"the operator emptied the prefix after another gateway took it out": {func(s *site, one *gateway) {
+			told := s.takeOneOut()
+			s.set("partner")
+			s.step(one, out).hearRemoval(told)
+			s.must(one.save())
+		}, nil},
+		"the stop of the other gateway emptied the prefix": {func(s *site, one *gateway) {
+			s.step(one, out)
+			s.set("partner")
+			one.noteVM(vmNotice{name: "two", stopped: true})
+			s.step(one, out)
+		}, []string{"one"}},
+		"a restore brought back a version that it had left": {func(s *site, one *gateway) {
+			s.step(one, out)
+			restore := s.backUp()
+			s.step(one, member)
+			restore()
+		}, []string{"one", "two"}},
+		"a restore brought back a version that the operator had taken it out of": {func(s *site, one *gateway) {
+			s.set("partner", "two")
+			restore := s.backUp()
+			s.set("partner", "one", "two")
+			s.step(one, member)
+			restore()
+		}, []string{"two"}},
 		"it left another VM behind": {func(s *site, one *gateway) {
 			s.set("partner", "one", "upf")
 			s.step(one, out)
@@ -312,4 +354,16 @@ func TestAGatewayTakesAnotherOutOfAPrefixThatItIsNotIn(t *testing.T) {
 	two.hearState(message{from: siteAddrs["one"], word: leave})
 	s.step(two, member)
 	s.expect("partner", "vpn")
+}
+
+func TestANewGatewayKnowsOneThatHasEnded(t *testing.T) {
+	s := newSite(t)
+	s.set("partner", "two")
+	s.step(s.boot("two"), out)
+	knownbug.Expect(t, knownbug.Bug{ID: "1832", Failure: "announces"}, func() error {
+		if inward := s.step(s.boot("one"), member).tenant.Inward; len(inward) > 0 {
+			return fmt.Errorf("it announces %v", inward[0].CIDR)
+		}
+		return nil
+	})
 }

@@ -18,6 +18,8 @@ type tenant struct {
 	Exits []api.Prefix
 	// Inward has the other prefixes, but for default routes and those that name another gateway.
 	Inward []inward
+	// Holes are the others that lie inside those: see holes.go.
+	Holes []netip.Prefix
 
 	// Gateways has the address of this VM, and of each that has been in the first exit. One that has left stays,
 	// as it may not know that yet. One that was stopped does not, as any VM may get its address.
@@ -76,10 +78,14 @@ func (g *gateway) read(ctx context.Context) error {
 		}
 	}
 	g.inwardVMs = map[string]bool{}
-	for _, p := range slices.Delete(prefixes, first, first+1) {
+	running := map[string]bool{}
+	for _, p := range slices.Concat(prefixes[:first], prefixes[first+1:]) {
 		own := g.tenant.placeIn(p.Name, p.CIDR).seen(roleIn(p, g.VM), p.Seq)
 		if !own.Left {
 			own.Mixed = t.isMixed(p)
+		}
+		if own.Companion, err = g.readCompanion(ctx, p, own, running); err != nil {
+			return err
 		}
 		hasPlace := own.Given != out && t.Gateways[g.VM].IsValid() && !t.isGivenAway(p, own)
 		if hasPlace {
@@ -94,6 +100,7 @@ func (g *gateway) read(ctx context.Context) error {
 			}
 		}
 	}
+	t.Holes = holesIn(t.Inward, prefixes)
 	g.know(t)
 	return nil
 }

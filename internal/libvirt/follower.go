@@ -214,6 +214,7 @@ func (f *follower) observe() error {
 			r.beginClaim(arrival, arrivedAt)
 		case r.Migrating && state.running: // The migration has failed, perhaps after the other host had taken the VM.
 			r.beginClaim(arrival, arrivedAt)
+			r.Resumed = true
 		}
 	}
 	if heardArrival || f.missed != missedNone {

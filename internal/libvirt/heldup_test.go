@@ -275,3 +275,34 @@ func TestTheServiceHasNotWatchedADomainThatItHasYetToLookAt(t *testing.T) {
 	two.startService()
 	w.settlesOn("parked", "host-2")
 }
+
+// Bug 1829. The domain starts on two hosts in turn, and the first host's service returns first.
+func TestHeldUpArrivalsKeepTheirOrder(t *testing.T) {
+	w, one, two, _ := newWorld(t)
+	one.destroy()
+	w.settlesOn("parked")
+	w.vms = w.vms[:1]
+	for _, h := range []*testHost{one, two} {
+		h.stopService()
+		h.start()
+		w.pass(4)
+	}
+	w.do(api.Op{Verb: api.Move, VM: "a", Host: "host-1"})
+	for _, h := range []*testHost{one, two} {
+		w.pass(3)
+		h.startService()
+	}
+	w.settlesOn("host-1")
+}
+
+// Bug 1830.
+func TestAnAbortedMigrationUndoesNoParkOrStop(t *testing.T) {
+	w, one, _, _ := newWorld(t)
+	one.become(virt.DomainPaused, int32(virt.DomainPausedMigration), virt.DomainEventSuspended, int32(virt.DomainEventSuspendedMigrated))
+	w.pass(2)
+	w.do(api.Op{Verb: api.Park, VM: "a"})
+	w.do(api.Op{Verb: api.Stop, VM: "b"})
+	w.pass(2)
+	one.resume()
+	w.settlesOn("parked", "missing")
+}

@@ -84,6 +84,9 @@ func (r *record) placedSinceArrival() bool {
 	if r.Claim == found || r.Claim == undated { // Any park may have. An earlier service would have taken the VM of a domain that is found.
 		return r.isOnNoHost() && age != nil || r.reading.ByHost && r.Claim == found
 	}
+	if r.Claim == arrival && r.Resumed && r.isOnNoHost() && age != nil {
+		return true
+	}
 	waited := r.reading.asked - r.Arrived + r.Doubt
 	if age == nil { // A backup of level 11 has no times.
 		return waited > promptly && r.Behind

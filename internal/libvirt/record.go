@@ -26,6 +26,8 @@ type record struct {
 	Overtaken bool
 	// Migrating says that the domain was paused for a migration, while this host had the VM.
 	Migrating bool
+	// Resumed says that the arrival is only the failure of that migration. It then gives way to any operator's park or stop.
+	Resumed bool
 	// Behind says that the claim is from before a restore, whose backup may have changes of the VM that this host never heard of.
 	Behind bool
 	// Departed says that the record had ended, and a new epoch has brought it back. PutBack says that its VM is then to be left where it is.
@@ -111,6 +113,7 @@ func (r *record) beginClaim(c claim, arrived time.Duration) {
 	r.Doubt = 0
 	r.Overtaken = false
 	r.Migrating = false
+	r.Resumed = false
 	r.Behind = false
 }
 

@@ -529,6 +529,12 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1824](1824-replaced-vm-is-heard.md) | a stopped VM is still heard if its successor is started on its host, just as that agent goes | fixed |
 | [1825](1825-restarted-agent-sends-to-a-replaced-vm.md) | a restarted agent sends to a stopped VM for 5 s | fixed |
 | [1826](1826-host-with-no-agent-stays-down.md) | a host with no agent stays down after a cut, if the other agents have restarted | fixed |
+| [1827](1827-way-out-inside-a-vms-prefix.md) | a prefix that leads out loses its packets if it lies inside a plain VM's prefix | fixed |
+| [1828](1828-gateway-undoes-a-drop.md) | a returning gateway undoes a `--drop`, and stays out of a second prefix after a restore | fixed |
+| [1829](1829-held-up-arrivals-lose-their-order.md) | held-up arrivals undo an operator's move, or give a VM to the older copy of its domain | fixed |
+| [1830](1830-aborted-migration-undoes-a-park.md) | an aborted migration undoes a park or a stop | fixed |
+| [1831](1831-repeated-move-says-converged.md) | a repeated move of a prefix's member says that it has converged | fixed |
+| [1832](1832-new-gateway-knows-none-that-has-ended.md) | a gateway with an empty disk announces the prefix of one that has ended | cannot be fixed |
 | [1840](1840-second-reset-is-ignored.md) | a resumed leader does not wait for a reflector whose connection was also reset just before the snapshot | fixed |
 | [1841](1841-link-times-out-before-the-new-dial.md) | a resumed leader does not wait for a reflector whose old connection times out early | fixed |
 | [1842](1842-running-server-lacks-the-overrides-waivers.md) | after an override with most reflectors away, a server that kept running stops all writes | fixed |

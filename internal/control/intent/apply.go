@@ -81,7 +81,7 @@ type Op struct {
 	Work Work
 	// Ticket is the one for the op's VM that a request with a host's token has shown. The proposer has checked its signature.
 	Ticket ticket.Ticket
-	// HeldUpMillis is for how long the guest had been on its host when that host's token asked for a move.
+	// HeldUpMillis is for how long the guest had been on its host when that host's token asked for a move or a start.
 	HeldUpMillis uint32
 	// Reach is for a change of rules or of a VM's groups: see State.SetReach.
 	Reach Reach

@@ -277,7 +277,7 @@ func TestAChangeOfAParkedVMNeedsTheHostThatItLeft(t *testing.T) {
 // Bug 1667.
 func TestAWaitNeedsTheAbsentHostThatAMemberLeftInTwoSteps(t *testing.T) {
 	move, park := vmOp(api.Move, 2, "host-2"), vmOp(api.Park, 2, "")
-	for _, steps := range [][2]api.Op{{move, vmOp(api.Stop, 2, "")}, {park, move}, {move, park}, {move, vmOp(api.Move, 2, "host-3")}} {
+	for _, steps := range [][2]api.Op{{move, vmOp(api.Stop, 2, "")}, {park, move}, {move, park}, {move, move}, {move, vmOp(api.Move, 2, "host-3")}} {
 		s := withVMs(3)
 		do(s, vmOp(api.Move, 2, "host-1"))
 		do(s, setPrefix("pool", "100.64.0.0/16", "vm-1 vm-2", ""))

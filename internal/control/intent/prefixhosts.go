@@ -133,7 +133,7 @@ func (s *State) PrefixHosts(r api.Result) (needed []route.Placement) {
 	case r.VM != nil && s.history.first <= r.VM.Seq && r.VM.Seq < s.history.next:
 		// A host that a member has left still gives it the flows that are now for another member there.
 		// That can be any of them, as the VM may have left in several steps.
-		if e := s.history.at(r.VM.Seq); e.From != e.To || e.addressVerb() == api.Stop {
+		if e := s.history.at(r.VM.Seq); !e.regrouped {
 			seq = e.Seq
 			changed = s.prefixesLeft(e)
 		}

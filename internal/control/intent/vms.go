@@ -79,7 +79,10 @@ func (s *State) move(t *tenant, op Op) (receipt, *api.Problem) {
 	change := route.Change{Key: v.Key, From: v.Host, To: to.ID, Port: v.Port, MAC: v.MAC, Groups: v.Groups, Started: v.Started}
 	change.Effect = s.arrival(t, v.Key, to, !s.isAtHome(t, v))
 	v.guarded = v.guarded || op.Ticket.Port == v.Port
-	v.placed = s.placingBy(op)
+	// A held-up arrival must not hide a later placing on that host, or an arrival elsewhere in between would seem to be the last.
+	if placed := s.placingBy(op); op.HeldUpMillis == 0 || to.ID != v.Host || placed.at >= v.placed.at {
+		v.placed = placed
+	}
 	s.place(v, to.ID)
 	return s.record(t, v.name, change, v.isParked()), nil
 }

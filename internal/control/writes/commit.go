@@ -126,7 +126,7 @@ func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.
 	if checksTickets {
 		for i, op := range requested {
 			ops[i].Ticket = by.TicketFor(op.Tenant, op.VM)
-			if op.Verb == api.Move && !by.GuestArrived.IsZero() {
+			if (op.Verb == api.Move || op.Verb == api.Start) && !by.GuestArrived.IsZero() {
 				ops[i].HeldUpMillis = uint32(min(time.Since(by.GuestArrived).Milliseconds(), math.MaxUint32))
 			}
 		}
