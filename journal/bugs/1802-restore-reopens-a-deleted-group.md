@@ -22,4 +22,4 @@ Up to 1 MiB at each reflector, past which it forgets the oldest. A group that wa
 
 ## Test
 
-`TestARestoreOpensNoGroupThatWasDeletedOrMadeAgain` fails without the fix.
+`TestARestoreOpensNoGroupThatWasDeletedOrMadeAgain` fails without the fix. A tester's script is `security/restore-keeps-a-remade-group-narrow`.

@@ -105,3 +105,14 @@ func TestAVMThatLeavesItsLastGroupOnNoHostIsRemembered(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1805. The VM has started at seq 2, and the image has no history.
+func TestAReflectorWithNoFileRemembersEachVMThatHasEverChanged(t *testing.T) {
+	for seq, want := range map[route.Seq]int{2: 0, 9: 1} {
+		r, image := withGroupedVM(seq)
+		r.Inherit(nil, image)
+		if vms := r.LastGroups().Away; len(vms) != want {
+			t.Errorf("of a VM at seq %d, the reflector would save %+v", seq, vms)
+		}
+	}
+}

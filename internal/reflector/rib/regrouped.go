@@ -119,4 +119,20 @@ func (r *RIB) Inherit(earlier *RIB, image *wire.Image) {
 			}
 		}
 	}
+	if earlier == nil {
+		r.guessRegrouped(image.Home)
+		r.guessRegrouped(image.Away)
+	}
+}
+
+// guessRegrouped fills the spare room with VMs that may have changed their groups before an image's history begins.
+func (r *RIB) guessRegrouped(vms []route.VM) {
+	for _, vm := range vms {
+		if len(r.regrouped.byPort) >= mostRegrouped/2 {
+			return
+		}
+		if route.Port(vm.Seq) != vm.Port && r.mayBeRegrouped(vm.Key, vm.Groups) {
+			r.regrouped.put(placedOf(vm))
+		}
+	}
 }
