@@ -45,7 +45,7 @@ func (g *gateway) readForeign(ctx context.Context, t *tenant, prefixes []api.Pre
 	}
 	var toTell []netip.Addr
 	for name, in := range candidates {
-		vm, err := g.client.VM(ctx, g.Tenant, name)
+		vm, err := g.readVM(ctx, name)
 		if api.StatusOf(err) == http.StatusNotFound {
 			continue
 		} else if err != nil {

@@ -57,6 +57,8 @@ type gateway struct {
 	client *api.Client
 	bird   *bird
 
+	deadline *time.Timer // of the step, until its first read has ended: see withPatience
+
 	tenant  tenant // as last read, perhaps by an earlier process; zero until then
 	stale   bool   // it may have changed since
 	memory  memory
@@ -178,7 +180,30 @@ func (g *gateway) refresh(ctx context.Context) (err error) {
 		g.stale = err != nil
 		g.findDevice()
 	}
+	g.deadline = nil
 	return err
+}
+
+// withPatience returns the context of a step. A read of the tenant takes several requests, so each answer to the step's first read renews its time.
+func (g *gateway) withPatience() (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	deadline := time.AfterFunc(patience, func() { cancel(context.DeadlineExceeded) })
+	g.deadline = deadline
+	return ctx, func() {
+		deadline.Stop()
+		cancel(nil)
+	}
+}
+
+func (g *gateway) noteAnswer() {
+	if g.deadline != nil {
+		g.deadline.Reset(patience)
+	}
+}
+
+func (g *gateway) readVM(ctx context.Context, name string) (api.VM, error) {
+	defer g.noteAnswer()
+	return g.client.VM(ctx, g.Tenant, name)
 }
 
 // notices carry what the stream of changes has said to one family's gateway.
@@ -238,7 +263,7 @@ func watch(ctx context.Context, client *api.Client, config Config, changed ...no
 
 // step brings the prefixes and the routes in line with what the gateway can carry. It takes no greater role than limit.
 func (g *gateway) step(limit role) error {
-	ctx, cancel := context.WithTimeout(context.Background(), patience)
+	ctx, cancel := g.withPatience()
 	defer cancel()
 	g.findDevice()
 	if !g.canHear() {

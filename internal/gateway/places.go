@@ -72,7 +72,7 @@ func (g *gateway) readCompanion(ctx context.Context, p api.Prefix, own place, ru
 	if running[own.Companion] {
 		return own.Companion, nil
 	}
-	_, err := g.client.VM(ctx, g.Tenant, own.Companion)
+	_, err := g.readVM(ctx, own.Companion)
 	if api.StatusOf(err) == http.StatusNotFound {
 		g.forgetCompanion(own.Companion)
 		return "", nil

@@ -29,7 +29,8 @@ type site struct {
 	prefixes   map[string]api.Prefix
 	seq        uint64
 	vmSeq      uint64
-	loseAnswer bool // the next write of partner is saved, and answered with an error
+	delay      time.Duration // of each answer
+	loseAnswer bool          // the next write of partner is saved, and answered with an error
 }
 
 var siteAddrs = map[string]netip.Addr{"one": netip.MustParseAddr("10.0.0.1"), "two": netip.MustParseAddr("10.0.0.2")}
@@ -53,6 +54,7 @@ func newSite(t *testing.T) *site {
 func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	time.Sleep(s.delay)
 	refuse := func(status int) any {
 		w.Header().Set("Content-Type", "application/problem+json")
 		w.WriteHeader(status)
@@ -366,4 +368,20 @@ func TestANewGatewayKnowsOneThatHasEnded(t *testing.T) {
 		}
 		return nil
 	})
+}
+
+// Bug 1833. The read takes four requests.
+func TestAGatewayReadsItsTenantFromASlowAPI(t *testing.T) {
+	s := newSite(t)
+	s.mu.Lock()
+	s.delay = patience * 3 / 10
+	s.mu.Unlock()
+	one := s.boot("one")
+	var err error
+	for try := 0; try < 20 && one.stale; try++ {
+		ctx, cancel := one.withPatience()
+		err = one.refresh(ctx)
+		cancel()
+	}
+	s.must(err)
 }

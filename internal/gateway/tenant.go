@@ -47,6 +47,7 @@ func (g *gateway) read(ctx context.Context) error {
 	prefixes, err := g.client.Prefixes(ctx, g.Tenant)
 	var network api.Tenant
 	if err == nil {
+		g.noteAnswer()
 		network, err = g.client.Tenant(ctx, g.Tenant) // second, so that it has a cidr6 if any prefix is IPv6
 	}
 	if api.StatusOf(err) == http.StatusNotFound {
@@ -55,6 +56,7 @@ func (g *gateway) read(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	g.noteAnswer()
 	prefixes = slices.DeleteFunc(prefixes, func(p api.Prefix) bool { return !g.family.has(p.CIDR) })
 	first := slices.IndexFunc(prefixes, func(p api.Prefix) bool { return p.Name == g.Prefix })
 	if first < 0 {
@@ -110,7 +112,7 @@ func (g *gateway) readGateways(ctx context.Context, t *tenant) error {
 	slices.Sort(names)
 	t.Gateways = map[string]netip.Addr{}
 	for _, name := range slices.Compact(names) {
-		vm, err := g.client.VM(ctx, g.Tenant, name)
+		vm, err := g.readVM(ctx, name)
 		if api.StatusOf(err) == http.StatusNotFound {
 			continue
 		} else if err != nil {

@@ -211,10 +211,7 @@ func TestAHeldUpArrivalGivesWayAfterTheHistoryHasPassed(t *testing.T) {
 	two.start()
 	w.pass(3)
 	w.do(api.Op{Verb: api.Park, VM: "a"})
-	w.do(api.Op{Verb: api.Start, VM: "busy", Host: "host-3"})
-	for range route.HistoryFor(len(w.hosts)) {
-		w.do(api.Op{Verb: api.Move, VM: "busy", Host: "host-3"})
-	}
+	w.outliveHistory()
 	one.cut = false
 	w.settlesOn("parked", "host-2")
 }
@@ -305,4 +302,43 @@ func TestAnAbortedMigrationUndoesNoParkOrStop(t *testing.T) {
 	w.pass(2)
 	one.resume()
 	w.settlesOn("parked", "missing")
+}
+
+// outliveHistory makes so many changes that the history has no earlier one.
+func (w *world) outliveHistory() {
+	w.do(api.Op{Verb: api.Start, VM: "busy", Host: "host-3"})
+	for range route.HistoryFor(len(w.hosts)) {
+		w.do(api.Op{Verb: api.Move, VM: "busy", Host: "host-3"})
+	}
+}
+
+// Bug 1834.
+func TestOnlyALaterArrivalStartsAVMWhoseStopHasLeftTheHistory(t *testing.T) {
+	w, one, _, _ := newWorld(t)
+	one.restartBehindACut()
+	w.do(api.Op{Verb: api.Stop, VM: "a"})
+	w.outliveHistory()
+	one.cut = false
+	w.settlesOn("missing", "host-1")
+
+	one.destroy()
+	one.start()
+	w.settlesOn("host-1")
+}
+
+// Bug 1835. The follower of the earlier domain is the quicker, and parks the backup's VM.
+func TestALostVMComesBackThoughItsHostHasJustParkedItsNamesake(t *testing.T) {
+	w, one, _, _ := newWorld(t)
+	restore := w.backUp()
+	one.destroy()
+	w.settlesOn("parked")
+	w.do(api.Op{Verb: api.Stop, VM: "a"})
+	w.deploy("a")
+	one.start()
+	w.settlesOn("host-1")
+	restore()
+	if _, err := one.atomic(t.Context(), []api.Op{{Verb: api.Park, Tenant: "blue", VM: "a"}}, []Interface{{}}, 0); err != nil {
+		t.Fatal(err)
+	}
+	w.settlesOn("host-1")
 }

@@ -9,6 +9,7 @@ import (
 	virt "github.com/digitalocean/go-libvirt"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/ticket"
 )
 
@@ -81,6 +82,9 @@ func (r *record) placedSinceArrival() bool {
 	if r.Claim == restored && r.reading.Inherited { // The host had the VM after that.
 		return false
 	}
+	if r.vm() == nil && r.reading.ByHost && r.lastKnownIn() < r.reading.epoch() && r.reading.VM != nil && r.reading.VM.Parked {
+		return false // The reading is of the backup's VM of that name, which this host has parked again for an earlier domain.
+	}
 	if r.Claim == found || r.Claim == undated { // Any park may have. An earlier service would have taken the VM of a domain that is found.
 		return r.isOnNoHost() && age != nil || r.reading.ByHost && r.Claim == found
 	}
@@ -92,6 +96,12 @@ func (r *record) placedSinceArrival() bool {
 		return waited > promptly && r.Behind
 	}
 	return waited > promptly && time.Duration(*age)*time.Millisecond < waited
+}
+
+// lastKnownIn returns the latest epoch that is known to have had the VM.
+func (r *record) lastKnownIn() route.Epoch {
+	issued, _ := ticket.Parse(r.Ticket)
+	return max(r.Seen.Epoch, issued.Seq.Epoch())
 }
 
 // claimOp returns the write for a claim whose verdict is take, or whose VM Perch lacks. A move is for the very VM that
@@ -109,8 +119,7 @@ func (r *record) claimOp(host string) (api.Op, error) {
 	}
 	op.Verb = api.Start
 	op.Port, op.MAC, op.Address = r.Port, r.MAC, r.Address
-	issued, _ := ticket.Parse(r.Ticket)
-	lastKnownIn := max(r.Seen.Epoch, issued.Seq.Epoch())
+	lastKnownIn := r.lastKnownIn()
 	switch {
 	case r.reading.LastOpen || !r.reading.LastGroups.IsZero(): // this epoch's history has its stop
 		op.Groups, op.Untracked = r.reading.LastGroups, r.reading.LastUntracked

@@ -27,7 +27,7 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 	if problem != nil {
 		return receipt{}, problem
 	}
-	port, problem := s.namedPort(t, op.Port)
+	port, problem := s.namedPort(t, op)
 	if problem != nil {
 		return receipt{}, problem
 	}
