@@ -15,7 +15,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U44 | One flow went to two VMs, in starved runs. [In three records](outside-checks.md), 1,156 of 1,266 came with other signs of a host that had not converged | Find one in a run that misses no deadline |
 | | By reading, `HostsLeft` finds no old host for a move that is repeated with no key, so its wait can end before all hosts check that host's sources | Script it, as for bug 1831 |
 | U60 | With 0.6 s for every sync, a change of a VM's groups got 504 once in six, while moves succeeded | It first waits up to 1 s for a barrier and a rehearsal. Run `slow-disks-fail-no-request` with `CASE=groups` |
-| U45 | Servers lost their leader when all reflectors restarted | Profile the making of the image |
+| U45 | Servers lost their leader when all reflectors restarted | One run of `no-reflector-left` with 120,000 VMs on 400 hosts had no election. Repeat it with 4,000 hosts on a quiet machine |
 | U52 | A trace by address walks its tenant's VMs under the lock that writes need | With 400,000 VMs it took 23 to 40 ms on a crowded machine, which breaks no deadline. Walk a copy |
 | M4 | At 4,000 hosts and five servers, 5,164 probes were lost after a loss of power, two emptied disks and a split. The recorder's [bug 1860](bugs/1860-audit-chases-flood-a-host.md) has that symptom | Run `five-servers` with its fix |
 | 782 | In one of five runs of the audit's `edges-flicker`, on a crowded machine, a host was absent for 1.4 s | Log when each host falls back. One whose answer misses a thaw may have no time to spare |

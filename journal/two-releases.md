@@ -70,3 +70,8 @@ Two mutants show that the test can fail. Each ran `upgrade-hosts-away` with 12 h
 The test of level 10's bytes no longer pinned the three protocols' names, as its forerunner did. It does again. Level 11's bytes must be pinned when it is released.
 
 `perch member list` had gained a column in the middle. At the end it would have broken scripts that match `full$`, as one of our own tests does. The table is as it was: `perch status` and `--json` have the members' releases.
+
+## From 87a1b11d, with everything at once
+
+`checks/run upgrade-with-everything` upgrades four Linux hosts in two pods, with groups and a prefix, finishes, and restarts every node once more.
+In one run none of 658 confirmed writes was lost. All 5,268 packets to a VM and all 5,268 to its prefix arrived, no forbidden one did, and a TCP connection lived.

@@ -19,7 +19,7 @@ It now refuses to create or revoke a token too (409 `needed`), until a reflector
 The client may know what the founder has forgotten. Every answer has the roster's version, and `perch` keeps the highest in its settings. It and the Go client now send that back, as `Perch-Known-Roster`.
 A founder that is alone makes every roster itself. So if the caller has seen a later one it has gone back, and answers 503 (`httpapi/founder.go`). The caller's word decides only its own request.
 
-For a caller that sends no later version it still gives invitations, lets nodes join, and removes members. That is `perch join`, settings that have not been used since the snapshot, `perch` with `--ca`, and clients that do not send the header. Versions are only counted, so such callers' joins can raise the founder's until no client's is later.
+For a caller that sends no later version it still gives invitations, lets nodes join, and removes members. That is `perch join`, settings that have not been used since the snapshot, `perch` with `--ca`, and clients that do not send the header.
 **That cannot be fixed** while a cluster begins with one server. Take a snapshot of the founder's file system at time T, before any other member has joined.
 
 1. The cluster grows. The founder returns from that snapshot, is cut off from the members, and is asked for an invitation by a client that has not heard from the cluster since T.
@@ -27,8 +27,11 @@ For a caller that sends no later version it still gives invitations, lets nodes 
 
 It has the same disk and gets the same packets in both runs. In the second it must invite, let the node join, and remove one that never starts, or no cluster could begin. So it does in the first.
 To refuse invitations once a lone founder has restarted would not end it. With T before its first start, the second run is the first start of every cluster, and that must invite.
-Only a cluster that is founded with several members is beyond this proof. That would replace `perch init` and `perch join` as they are released, and was not built.
+Only a cluster that is founded with several members is beyond this proof. That was not built. `perch init` and `perch join` must go on working as they are released, so clusters that begin with one server would remain.
 We tried to refuse a host's join as well, and undid that: hosts that join just after their first reflector, as in `internal/enrol`, then failed.
+
+**The proof does not cover one case.** Once such callers have added a member that counts, or raised the founder's version far enough, it also serves a client that had seen the real cluster grow.
+That client could name the members that it knows, and not only their version. That is a change of the API and of the client's settings, and has not been tried.
 
 ## Test
 

@@ -82,7 +82,7 @@ So does `checks/run long-freeze`, which freezes real servers for 63 s. Its first
 `TestAHostThatIsAwayForLongStillShowsALostChange` printed `has not halted` before sums were kept for absent hosts. `TestTheSumsAroundAHostsAbsenceAreKeptUntilItReturns` tries every kept step both ways,
 and `TestHostsThatNeverReturnKeepABoundedNumberOfSums` holds the bound.
 `TestAHostShowsALongLostLifeHoweverLateItReturns` printed `has not halted` without the anchors. It also tries one that is made up, moved to another step, or left out.
-`checks/run --long host-shows-a-long-lost-life` shows that case on real processes: before the anchors the cluster went on without a confirmed tenant, and now it halts, in one run each.
+`checks/run --long host-shows-a-long-lost-life` shows that case on real processes: before the anchors the cluster went on without a confirmed tenant, and now it halts. It goes on if the host holds no lost change. That was one run each.
 It resumes only one server, and the other holders die or are emptied. That is enough, as after 16 more elections the terms no longer tell the histories apart. CRIU 3.17, which could resume them all, does not start on Linux 7.3.
 `TestAHostShowsALostChangeHoweverFarTheSameLeaderHasPassedIt` is expected to fail.
 

@@ -17,7 +17,8 @@ A change of members has several commits in a row, which together took over a req
 The change goes on after its request has got 504, and a repeat on that server waits for it (`internal/control/membership/jobs.go`).
 The leader gives a forwarded change 4 s in place of 2 s. `perch join` asks for another 15 s if the outcome is still unknown.
 
-**What is left.** The commits are as many as before. In two runs the removal got 504 two and three times, and then 200, and the join succeeded. To make fewer was not tried.
+**What is left.** The commits are as many as before. In two runs the removal got 504 two and three times, and then 200, and the join succeeded.
+We tried to leave out the empty entry with which `reseat` begins, where a later one of that term is applied. The store's own test then passed in 3 runs of 3. But in one run of the script the removal still got 504 three times, so that was not kept.
 
 ## Test
 

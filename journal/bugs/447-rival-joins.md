@@ -16,6 +16,7 @@ On each control server, members now join one at a time.
 
 Rivals that go to two servers can still both pass the check. From level 12, the loser's server then withdraws the join, which frees the invitation and the name, before it answers 409. If it cannot, it answers 504.
 A join that has been repeated is not withdrawn, since the roster may have taken the repeat. The same directory can still join with another `--address`.
+Below level 12 nothing can give an invitation back: a server of 87a1b11d may apply the same log, and has no such command. To have the leader take all joins in turn was not tried.
 
 ## Test
 
