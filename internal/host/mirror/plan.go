@@ -47,6 +47,7 @@ const (
 	setDHCP // before a guest can ask
 	openTenants
 	wirePorts
+	dropUnderPorts // see makeBeforeBreak
 	deleteDHCP
 	emptyTables // the tables of closed tenants, which no packet reaches
 	stages
@@ -144,6 +145,7 @@ func (m *Mirror) Plan(now time.Duration) []Step {
 	p.compareGroupSets(changes.GroupsOf)
 	p.compareWirings()
 	p.comparePrefixes(changes, all || changes.Hosts || inherits, changes.Keys, slices.Collect(maps.Keys(wasLocal)), slices.Collect(maps.Keys(m.local)))
+	p.makeBeforeBreak()
 	m.adopted, m.planned = false, true
 	return slices.Concat(slices.Concat(p.steps[:]...)...)
 }
