@@ -8,20 +8,14 @@ Found by the author of the fix of [bug 1707](1707-untracked-packet-passes-for-a-
 
 A client's host lacked a change in which the client lost its rule out, or became untracked, and its server gained a rule in. Replies arrived that both states forbid.
 
-The table also showed a drop. A client with `in` and `out` talked to an untracked server with a rule out to a group. Once the client had lost `in`, it got no more answers in that UDP flow.
-
 ## Cause
 
 The client's host believes a reply, as it may lack the server's rule. The server's host had judged only its own end.
-
-An unsettled packet counted as one from its flow's opener, so the untracked server's first answer took the flow over.
 
 ## Fix
 
 The server's host looks each reply up in the client's rules too, and takes the client's groups and tracking from its label if it has one. If they refuse it, the reply is marked, and the client's host judges both ends itself.
 So it does while its own VM's tracking changes.
-
-A port that has all its VM's flows yields none of them to an unsettled packet. One that may have lost some still does, as in [bug 1130](1130-connection-that-no-host-knows.md).
 
 ## What it cost
 
@@ -29,4 +23,4 @@ Up to two more searches of rules for each reply at its sender, and one or two mo
 
 ## Test
 
-`TestBetweenTwoStatesPacketsFareAsBothSay` fails without the fix. It tries a fixed sample of the table, and with `-cells 6561` all of it.
+`TestBetweenTwoStatesPacketsFareAsBothSay` fails without the fix. It tries a fixed sample of the table, and with `-cells 65536` all of it.

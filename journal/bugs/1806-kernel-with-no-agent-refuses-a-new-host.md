@@ -9,6 +9,8 @@ Found by a tester, with real packets.
 An agent was stopped, another host joined, and a peer of the first host's VM moved there. The wait got 200, and 0 of the peer's 20 packets arrived.
 So it is if the peer moves to a host that was cut off when that agent went.
 
+That kernel answers no ping of a new host either. In a cluster of two hosts, the join of a third so has it called down, as two helpers must then agree (`routing/a-join-takes-no-absent-agents-host-down`).
+
 ## Cause
 
 The filter takes packets only from the hosts that its agent knew, and from one that was cut off only those of the VMs which it had there.

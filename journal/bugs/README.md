@@ -524,6 +524,8 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1804](1804-restore-of-a-later-backup-reopens.md) | after the restore of an older backup, that of a later one reopens closed rules | fixed |
 | [1805](1805-new-reflector-lacks-regrouped-vms.md) | a restore reopens a VM that was closed long before the reflectors were upgraded | fixed |
 | [1806](1806-kernel-with-no-agent-refuses-a-new-host.md) | a kernel with no agent takes no packets from a host that has joined or returned since | open |
+| [1807](1807-replies-by-a-passing-group.md) | a VM that returns to its first group still gets replies by its second | fixed |
+| [1808](1808-untracked-answer-takes-a-flow-over.md) | under a rule out to a group, the wrong end can count as a UDP flow's opener | partly fixed |
 | [1820](1820-gateway-rejoins-a-prefix-of-standbys.md) | a gateway rejoins a prefix that was given to a plain standby alone | fixed |
 | [1821](1821-stop-after-a-restore-blocks-a-domain.md) | a domain cannot start a VM that was stopped after a restore | fixed |
 | [1822](1822-service-says-it-watched-what-it-missed.md) | an arrival that `perch libvirt` has missed twice undoes a park | fixed |

@@ -114,7 +114,15 @@ type modelFlow struct {
 	opener            route.Direction
 	guessed, answered bool
 	ownRules          string        // when it began
+	ownGroups         []route.SetID // likewise
 	peerGroups        []route.SetID // when the peer last sent a packet
+}
+
+// noteOwnGroups ends the belief in a flow's replies once it has a packet under other groups.
+func (v *modelVM) noteOwnGroups(key modelFlowKey) {
+	if flow := v.flows[key]; flow != nil && !slices.Equal(flow.ownGroups, v.groups) {
+		flow.ownRules = "several"
+	}
 }
 
 func (m message) flowKey(d route.Direction) modelFlowKey {
@@ -196,6 +204,7 @@ func (rules modelRules) leaves(m message, v *modelVM) firewall.Verdict {
 		return why
 	}
 
+	v.noteOwnGroups(key)
 	if flow := v.flows[key]; flow != nil && flow.opener == route.In && !m.opens {
 		if rules.allow(v, route.In, key, flow.peerGroups) {
 			flow.answered = true
@@ -224,11 +233,14 @@ func (rules modelRules) enters(m message, v *modelVM, peerGroups []route.SetID, 
 		return byRule || !v.untracked && rules.isRelated(v, route.In, m, peerGroups)
 	}
 	if flow := v.flows[key]; flow != nil {
+		v.noteOwnGroups(key)
 		flow.peerGroups = peerGroups
 		flow.guessed = flow.guessed && why != firewall.Reply
-		if byRule && why == firewall.FromOpener && !flow.answered && !m.isConnection() {
+		wasDenied := flow.opener == route.Out && flow.ownRules == rules.of(v) && why != firewall.Reply && !rules.allow(v, route.Out, key, peerGroups)
+		if byRule && (why == firewall.FromOpener || wasDenied) && !flow.answered && !m.isConnection() {
 			flow.opener = route.In
 			flow.ownRules = rules.of(v)
+			flow.ownGroups = v.groups
 		}
 		if flow.opener == route.Out && !flow.guessed && !m.opens && rules.allow(v, route.Out, key, peerGroups) {
 			flow.answered = true
@@ -251,9 +263,9 @@ func (rules modelRules) note(v *modelVM, m message, d route.Direction, isFromOpe
 	switch {
 	case flow != nil && !flow.guessed && (flow.opener == d || !m.opens):
 	case m.opens || !m.isConnection() || isFromOpener:
-		v.flows[key] = &modelFlow{opener: d, ownRules: rules.of(v), peerGroups: peerGroups}
+		v.flows[key] = &modelFlow{opener: d, ownRules: rules.of(v), ownGroups: v.groups, peerGroups: peerGroups}
 	case flow == nil && d == route.Out:
-		v.flows[key] = &modelFlow{opener: d, ownRules: rules.of(v), guessed: true}
+		v.flows[key] = &modelFlow{opener: d, ownRules: rules.of(v), ownGroups: v.groups, guessed: true}
 	}
 }
 

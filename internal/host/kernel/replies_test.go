@@ -1,8 +1,10 @@
 package kernel
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
 	"github.com/kestrel-mobile/perch/internal/protocol/policy"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -44,29 +46,59 @@ func TestAFurtherPathComesUpJustIfOneEndMayOpenIt(t *testing.T) {
 	path := talk{s, client, server, message{from: client.at(4, 40000), to: server.at(4, 38412), protocol: policy.SCTP}}
 	mayOpen := func(s stances) bool { return s.allowRequest() && s.allowAnswer([2]bool{true, true}) }
 	for _, state := range steadyStates() {
-		for vm, m := range s.members {
-			set := state[vm].groups.Set()
-			m.groups = nil
-			m.untracked = state[vm].groups.Untracked()
-			if set != 0 {
-				m.groups = []route.SetID{set}
-				s.rules[set] = state.rulesOf(vm, route.PortRange{})
-			}
-		}
-		s.enforce()
-		s.loseFlows(client, server)
+		s.begin(state)
 		path.heartbeatIsAnswered()
 		path.reversed().heartbeatIsAnswered()
 		isUp := path.heartbeatIsAnswered() && path.reversed().heartbeatIsAnswered()
-		if isUp != (mayOpen(state) || mayOpen(stances{state[theServer], state[theClient]})) {
+		if isUp != (mayOpen(state) || mayOpen(state.reversed())) {
 			t.Errorf("under %v, the path is up is %v", state, isUp)
 		}
 	}
 }
 
+// begin puts two VMs in a state, as if they had just started.
+func (s *securedSite) begin(state stances) {
+	for vm, m := range s.members {
+		set := state[vm].groups.Set()
+		m.groups = nil
+		m.untracked = state[vm].groups.Untracked()
+		if set != 0 {
+			m.groups = []route.SetID{set}
+			s.rules[set] = state.rulesOf(vm, route.PortRange{})
+		}
+	}
+	s.enforce()
+	s.loseFlows(s.members...)
+	for _, m := range s.members {
+		must(s.t, m.host.kernel.Flows().SetOwner(firewall.Owner{VM: firewall.VM{Port: m.Port}, HasAll: true}))
+	}
+}
+
+// Bug 1808.
+func TestAServerWhoseOwnDatagramWasDroppedCanAnswer(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	client, server := s.add(theClient), s.add(theServer)
+	c := talk{s, client, server, message{from: client.at(4, 8805), to: server.at(4, 8805), protocol: policy.UDP}}
+	for _, state := range steadyStates() {
+		if state.allowRequest() && !state.reversed().allowRequest() {
+			s.begin(state)
+			when := fmt.Sprint("under ", state)
+			c.answers(false, when)
+			c.asks(true, when)
+			c.answers(state.allowAnswer([2]bool{true, true}), when)
+		}
+	}
+}
+
+func (s stances) reversed() stances { return stances{s[theServer], s[theClient]} }
+
 func steadyStates() (all []stances) {
 	for _, client := range regroupings(theClient) {
 		for _, server := range regroupings(theServer) {
+			if client[older] != client[newer] || server[older] != server[newer] {
+				continue
+			}
 			for _, c := range cellsOf(client, server) {
 				if c[older] == c[newer] {
 					all = append(all, c[older])
@@ -104,4 +136,18 @@ func TestAnUntrackedVMThatHasLeftAGroupGetsNoMoreReplies(t *testing.T) {
 	c := s.open(gateway, server, policy.UDP, 53)
 	s.putIn(gateway, 3)
 	c.answers(false, "to a VM in another group")
+}
+
+// Bug 1807. The client's port is again as it was when it opened the flow.
+func TestAVMThatReturnsToItsFirstGroupGetsNoRepliesByItsSecond(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	s.rules = modelRules{1: {{Direction: route.In, Group: 3}}, 2: {allOut}, 3: {allOut}}
+	server, client := s.add(0, 1), s.add(1, 2)
+	c := talk{s, client, server, message{from: client.at(4, 5000), to: server.at(4, 53), protocol: policy.UDP}}
+	c.asks(false, "from the first group")
+	s.putIn(client, 3)
+	c.asks(true, "from the second group")
+	s.putIn(client, 2)
+	c.answers(false, "to the first group")
 }

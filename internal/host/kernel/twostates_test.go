@@ -18,7 +18,7 @@ import (
 // This file sends real packets between a host that has a change and one that lacks it. The change can be of anything that
 // decides a flow between two VMs: the rules of both, their groups and their tracking. Each cell of that table has a UDP port of its own.
 
-var cellsPerChange = flag.Int("cells", 60, "how many changes of rules to try with each change of two VMs' groups; 6561 is all")
+var cellsPerChange = flag.Int("cells", 100, "how many changes of rules to try with each change of two VMs' groups; 65536 is all")
 
 const (
 	older, newer         = 0, 1 // the states
@@ -28,7 +28,7 @@ const (
 // A scope is whom a VM's rule for one direction allows.
 type scope string
 
-const noPeer, peersGroup, anyPeer scope = "nobody", "group", "anybody"
+const noPeer, otherGroup, peersGroup, anyPeer scope = "nobody", "another group", "group", "anybody"
 
 // A stance is all that one state says of one VM.
 type stance struct {
@@ -84,7 +84,7 @@ func cellsOf(client, server [2]route.Groups) []cell {
 	cells := []cell{{}}
 	for vm, regrouping := range [][2]route.Groups{client, server} {
 		for state, groups := range regrouping {
-			scopes := []scope{anyPeer, peersGroup, noPeer}
+			scopes := []scope{anyPeer, peersGroup, otherGroup, noPeer}
 			if groups == 0 {
 				scopes = scopes[:1]
 			}
@@ -133,6 +133,8 @@ func (s stances) rulesOf(vm int, ports route.PortRange) (rules []route.Rule) {
 		rule := route.Rule{Direction: route.Direction(d), Ports: ports}
 		if whom == peersGroup {
 			rule.Group = cmp.Or(s[1-vm].groups.Set(), emptyGroup)
+		} else if whom == otherGroup {
+			rule.Group = emptyGroup
 		}
 		if whom != noPeer {
 			rules = append(rules, rule)
@@ -141,7 +143,12 @@ func (s stances) rulesOf(vm int, ports route.PortRange) (rules []route.Rule) {
 	return rules
 }
 
-const lateAnswer, promptAnswer = "a late answer", "an answer"
+const (
+	lateAnswer   = "a late answer"
+	promptAnswer = "an answer"
+	finalRequest = "a request after the change"
+	finalAnswer  = "an answer after the change"
+)
 
 // A miss is a packet that fared otherwise than both states say.
 type miss struct {
@@ -205,7 +212,10 @@ func (s *securedSite) play(cells []cell, behind int, wasOpen bool) (misses []mis
 		check(c, "a request", arrived, c[older].allowRequest() || c[newer].allowRequest(), c[older].allowRequest() && c[newer].allowRequest())
 		if arrived {
 			answer(promptAnswer, [2]bool{true, true}, [2]bool{true, true})
-			going[i] = isTracked
+			// In a state that forbids the request, and has a rule in for the server, the answer has opened the flow.
+			if at := c[stateOf[theClient]]; at.allowRequest() || !at[theClient].allows(at[theClient].in, at[theServer]) {
+				going[i] = isTracked
+			}
 		}
 	}
 
@@ -213,8 +223,8 @@ func (s *securedSite) play(cells []cell, behind int, wasOpen bool) (misses []mis
 	for i, hasFlow := range going {
 		c := cells[i]
 		if hasFlow[theClient] != c[newer][theClient].groups.Untracked() && hasFlow[theServer] != c[newer][theServer].groups.Untracked() {
-			check(c, "a request after the change", send(client, server, i), c[newer].allowRequest(), c[newer].allowRequest())
-			check(c, "an answer after the change", send(server, client, i), c[newer].allowAnswer(hasFlow), c[newer].allowAnswer(hasFlow))
+			check(c, finalRequest, send(client, server, i), c[newer].allowRequest(), c[newer].allowRequest())
+			check(c, finalAnswer, send(server, client, i), c[newer].allowAnswer(hasFlow), c[newer].allowAnswer(hasFlow))
 		}
 	}
 	return misses
@@ -223,13 +233,24 @@ func (s *securedSite) play(cells []cell, behind int, wasOpen bool) (misses []mis
 // isBug1800 reports whether an answer was dropped at a port with no flow, because the server's host could not call it a reply.
 func (m miss) isBug1800() bool {
 	atClient, atServer := m.cell[m.behind], m.cell[1-m.behind]
+	if m.packet == finalAnswer {
+		atClient, atServer = m.cell[newer], m.cell[newer]
+	}
 	hasNoFlow := atClient[theClient].groups.Untracked() || m.packet == lateAnswer && m.cell[older][theClient].groups.Untracked()
 	server := atServer[theServer]
-	hasRegrouped := m.packet == lateAnswer && atServer[theClient].groups != m.cell[older][theClient].groups
+	isSilent := m.packet == lateAnswer || m.packet == finalAnswer && !atClient.allowRequest()
+	hasRegrouped := isSilent && atServer[theClient].groups != m.cell[older][theClient].groups
 	isUnvouched := server.groups.Untracked() || server.in == peersGroup && hasRegrouped ||
 		server.out == peersGroup && !server.allows(server.in, atServer[theClient])
 	needsFlow := !atClient[theServer].allows(atClient[theServer].out, atClient[theClient])
-	return !m.arrived && (m.packet == lateAnswer || m.packet == promptAnswer) && hasNoFlow && isUnvouched && needsFlow
+	return !m.arrived && (isSilent || m.packet == promptAnswer) && hasNoFlow && isUnvouched && needsFlow
+}
+
+// isBug1808 reports whether an untracked server's unsettled answer has taken over the flow of a client, which has then lost a rule.
+func (m miss) isBug1808() bool {
+	client, server := m.cell[m.behind][theClient], m.cell[1-m.behind][theServer]
+	isTakenOver := server.groups.Untracked() && server.out == peersGroup && !client.groups.Untracked() && client.allows(client.in, m.cell[m.behind][theServer])
+	return isTakenOver && (m.packet == finalRequest && m.arrived || m.packet == finalAnswer && !m.arrived)
 }
 
 // Bugs 1706, 1707 and 1801.
@@ -251,14 +272,21 @@ func TestBetweenTwoStatesPacketsFareAsBothSay(t *testing.T) {
 			}
 		}
 	}
-	unknown := slices.DeleteFunc(slices.Clone(misses), miss.isBug1800)
-	for _, m := range unknown[:min(len(unknown), 10)] {
-		t.Errorf("one of %d: with host %d behind, %s arrived is %v\nolder: %v\nnewer: %v", len(unknown), m.behind, m.packet, m.arrived, m.cell[older], m.cell[newer])
-	}
-	knownbug.Expect(t, knownbug.Bug{ID: "1800", Failure: "were dropped"}, func() error {
-		if known := len(misses) - len(unknown); known > 0 {
-			return fmt.Errorf("%d answers to ports with no flow were dropped", known)
+	// expect takes a known bug's misses out.
+	expect := func(isKnown func(miss) bool) func() error {
+		before := len(misses)
+		misses = slices.DeleteFunc(misses, isKnown)
+		known := before - len(misses)
+		return func() error {
+			if known > 0 {
+				return fmt.Errorf("%d packets fared otherwise", known)
+			}
+			return nil
 		}
-		return nil
-	})
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "1800", Failure: "fared otherwise"}, expect(miss.isBug1800))
+	knownbug.Expect(t, knownbug.Bug{ID: "1808", Failure: "fared otherwise"}, expect(miss.isBug1808))
+	for _, m := range misses[:min(len(misses), 10)] {
+		t.Errorf("one of %d: with host %d behind, %s arrived is %v\nolder: %v\nnewer: %v", len(misses), m.behind, m.packet, m.arrived, m.cell[older], m.cell[newer])
+	}
 }

@@ -18,8 +18,7 @@ func (b builder) checkSender() {
 		b.If(bpf.Eq(&q.SendersVerdict, Allowed), passes)
 		b.If(bpf.All(bpf.Eq(&q.Version, 0), bpf.Not(isUnsettled)), passes) // the previous release left only the rules out to groups
 		// This host may be headless, and lack the rule that has let its VM in. So it believes a reply unless the port has changed since it opened the flow.
-		isAsItOpened := bpf.All(b.is(hasFlow), bpf.Eq(&q.flow.Opener, int(route.Out)), bpf.Eq(q.flow.ownSet(), b.ownSet()), bpf.Eq(q.flow.stamp(), b.policyStamp()))
-		b.If(bpf.All(bpf.Eq(&q.SendersVerdict, Reply), bpf.Not(b.mayBeReply()), isAsItOpened), func() {
+		b.If(bpf.All(bpf.Eq(&q.SendersVerdict, Reply), bpf.Not(b.mayBeReply()), b.isAsItOpened()), func() {
 			b.Block(func(doubted func()) { // the sender's host has taken this port to be tracked, which it may not be in that host's version
 				b.ifRegrouped(&q.Addr, func(_, tracking bpf.Value) { b.If(bpf.Ne(tracking, int(policy.AsSendersPort)), doubted) })
 				passes()
@@ -65,18 +64,11 @@ func (b builder) hasOpened() bpf.Cond {
 	return bpf.All(b.is(hasFlow), bpf.Eq(&flow.Opener, int(route.Out)), bpf.Not(has(&flow.Seen, guessed)))
 }
 
-// settleByRule is for an Unsettled packet that a rule lets out. That verdict has no room to say whether the sender's port knows
-// that it has opened the flow, or knows nothing. It is taken to know, unless something says otherwise.
+// settleByRule is for an Unsettled packet that a rule lets out. Only for a heartbeat's answer is there room to say whether
+// the sender's port knows that it has opened the flow. For any other packet it is taken to know.
 func (b builder) settleByRule() {
-	q := b.q
-	byRule := func() { b.Set(&q.SendersVerdict, ByRule) }
-	b.Set(&q.SendersVerdict, FromOpener)
-	b.If(bpf.All(b.is(confirmsPath), bpf.Not(b.senderKnowsPath())), byRule)
-	b.If(bpf.All(b.hasOpened(), b.isOwnAddress()), func() { b.ifHasAllFlows(byRule) })
-}
-
-func (b builder) ifHasAllFlows(then func()) {
-	b.ifOwner(func(owner *Flow) { b.If(has(&owner.Seen, hasAll), then) })
+	b.Set(&b.q.SendersVerdict, FromOpener)
+	b.If(bpf.All(b.is(confirmsPath), bpf.Not(b.senderKnowsPath())), func() { b.Set(&b.q.SendersVerdict, ByRule) })
 }
 
 // denyIfNeverAsked denies a reply if it is certain that the VM has sent nothing in its flow.
@@ -85,6 +77,6 @@ func (b builder) denyIfNeverAsked() {
 	flow := &b.q.flow
 	hasSent := bpf.All(b.is(hasFlow), has(&flow.Seen, answered|guessed))
 	b.If(bpf.All(bpf.Not(hasSent), b.isOwnAddress(), bpf.Not(b.isUntracked())), func() {
-		b.ifHasAllFlows(func() { b.Return(Denied) })
+		b.ifOwner(func(owner *Flow) { b.If(has(&owner.Seen, hasAll), func() { b.Return(Denied) }) })
 	})
 }

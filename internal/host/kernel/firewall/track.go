@@ -32,6 +32,10 @@ func (b builder) track(d route.Direction) bpf.Value {
 	flow := &b.q.flow
 	verdict := b.Let(Denied)
 	b.If(bpf.Ne(flow.stamp(), b.policyStamp()), func() { b.Set(flow.stamp(), otherPolicy) })
+	b.If(bpf.All(b.is(hasFlow), bpf.Ne(flow.ownSet(), b.ownSet()), bpf.Ne(flow.ownSet(), severalSets)), func() {
+		b.Set(flow.ownSet(), severalSets)
+		b.add(&b.q.facts, flowChanged)
+	})
 	b.Block(func(unrenewed func()) {
 		b.Block(func(passes func()) {
 			b.If(b.is(hasFlow), func() {
@@ -71,6 +75,9 @@ func (b builder) policyStamp() bpf.Value { return bpf.Xor((*[4]byte)(b.q.policy[
 
 const otherPolicy = 1
 
+// severalSets is the ownSet of a flow that has had packets while its port was in another set.
+const severalSets = 0xffff
+
 func (b builder) isConnection() bpf.Cond { return bpf.In(&b.q.flow.Protocol, policy.TCP, policy.SCTP) }
 
 // isOwnAddress holds if the flow's local address is the VM's own, and not one of a prefix. Its IPv6 address ends in its IPv4 one.
@@ -81,6 +88,12 @@ func (b builder) isOwnAddress() bpf.Cond {
 // isAgainstOpener holds if the packet is a reply, should the rules still allow its flow.
 func (b builder) isAgainstOpener(d route.Direction) bpf.Cond {
 	return bpf.All(bpf.Ne(&b.q.flow.Opener, int(d)), bpf.Not(b.is(opens)), bpf.Not(has(&b.q.flow.Seen, guessed)))
+}
+
+// isAsItOpened holds if the port has opened the flow, and has had the same set and rules since.
+func (b builder) isAsItOpened() bpf.Cond {
+	flow := &b.q.flow
+	return bpf.All(b.is(hasFlow), bpf.Eq(&flow.Opener, int(route.Out)), bpf.Eq(flow.ownSet(), b.ownSet()), bpf.Eq(flow.stamp(), b.policyStamp()))
 }
 
 // setSeen gives Flow.Seen a value. The flow is saved only if that is news.
@@ -119,6 +132,13 @@ func (b builder) hearPeer() {
 	b.If(bpf.All(bothOpened, bpf.Not(b.isConnection())), func() {
 		b.If(bpf.Eq(b.byRules(route.In), Allowed), func() { b.begin(route.In) })
 		b.If(bpf.Eq(&flow.Opener, int(route.Out)), b.denyWhileFlowsAreOnTheirWay)
+	})
+	// An untracked peer does not say that it has opened the flow. But this port's own first datagram may have left unsettled, and been denied.
+	isUnanswered := bpf.All(b.isAsItOpened(), bpf.Not(has(&flow.Seen, answered)), bpf.Not(b.isConnection()))
+	b.If(bpf.All(bpf.In(&q.SendersVerdict, Allowed, ByRule), isUnanswered), func() {
+		b.If(bpf.Ne(b.byOpenersRules(&flow.Peer), Allowed), func() {
+			b.If(bpf.Eq(b.byRules(route.In), Allowed), func() { b.begin(route.In) })
+		})
 	})
 }
 
