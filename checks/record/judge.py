@@ -49,6 +49,10 @@ for e in lines("streams"):
         cursors[name] = int(e["id"])
         seen_at.append((e["t"], cursors[name]))
 LAST = max(log)
+watched = lines("watch")
+for i, c in enumerate(watched[:LAST]):
+    check("D31 perch watch has no gap or repeat", c["seq"] == i + 1 and c["op"] == log[i + 1]["op"], i, c)
+check("D31 perch watch outlasts the faults", len(watched) >= LAST - 50, len(watched), LAST, open(DIR + "/watch.err").read()[-300:])
 for name, got in filtered.items():
     plain = lambda c: {**c, "by": None}
     owed = [plain(log[s]) for s in range(1, min(cursors[name], LAST) + 1) if log[s].get("tenant") == name.split("@")[0]]
@@ -195,6 +199,9 @@ for e in [{"t": T0 - 100, "fault": ""}] + sorted(events + pod_events, key=lambda
         fact(h not in down and not any((h, o) in cuts or (o, h) in cuts for o in HOSTS[:3]), "pingable", h)
         for o in HOSTS:
             fact(link(h, o), "link", h, o)
+    for x in lab["edges"]:
+        fact(link(x["name"], x["reflector"]), "trunk", x["name"])
+    fact(not down and not cuts and not sick, "calm")
     whole = [c for c in CONTROLS if all(link(c, r) for r in REFLECTORS)]
     for c in CONTROLS:
         fact(c not in down and sum(o == c or link(c, o) or o in ending for o in CONTROLS) < most, "minority", c)
@@ -477,6 +484,10 @@ for r in requests:
                     window = range(max([lowest(t0)] + near(r["seqs"][max(0, i - 9):i])), min([highest(a["t1"]) + 1] + near(r["seqs"][i:i + 9])))
                     check("D1 D25 a refusal is true at some moment of its request", any(body["code"] in refusals(op, x, r["by"], t0, a["t1"]) for x in window), at(t0), r["id"], i, op, body, window)
 
+for n, ev in tokens.items():
+    if ev.get("revoked", {}).get("status") == 200 and "streamed" in ev:
+        check("D38 a revoked token's stream ends before any later change", ev["streamed"]["last"] <= highest(ev["revoked"]["t1"]), n, ev)
+
 # ---- Reads
 
 
@@ -521,7 +532,38 @@ for e in reads:
         check("D35 N54 status needs no majority", e["status"] == 200, at(t0), e["via"], body)
     if e["status"] not in (200, 404):
         continue
-    if path == ["status"]:
+    if path[0] in ("tenants", "tokens", "backup", "limits"):
+        check("D29 no linearizable read without a majority", not always(t0 - 0.1, t1 + 0.1, "minority", e["via"]), at(t0), e["via"], e["path"])
+    if path == ["backup"]:
+        pass
+    elif path == ["tokens"]:
+        listed = {x["name"] for x in body["items"]}
+        for n, ev in tokens.items():
+            if ev.get("revoked", {}).get("status") == 200 and ev["revoked"]["t1"] < t0:
+                check("N8 a revoked token is not listed", n not in listed, at(t0), n)
+            elif ev["made"]["status"] == 200 and ev["made"]["t1"] < t0 and t1 < ev.get("revoked", {"t0": 0})["t0"]:
+                check("N8 a token is listed", n in listed, at(t0), n)
+    elif path == ["edges"]:
+        for x in body["items"]:
+            if x["name"] in nodes and x["reflector"] in nodes and always(t0 - 4, t1, "runs", e["via"]):
+                if always(t0 - 6, t1, "trunk", x["name"]) and always(t0 - 6, t1, "link", e["via"], x["reflector"]):
+                    check("D103 an edge with a trunk is not called down", x["state"] != "down", at(t0), e["via"], x)
+                if always(t0 - 10, t1, "dead", x["name"]):
+                    check("D103 a dead edge is not called up", x["state"] != "up", at(t0), e["via"], x)
+    elif path == ["pods"]:
+        if always(t0 - 12, t1, "calm"):
+            check("D101 D103 no fallback in a calm", not any(x["direct"] for x in body["items"]) or any(t0 - 12 < p["t"] < t1 + 1 for p in pod_events), at(t0), body)
+    elif path == ["trace"]:
+        if e["status"] == 200:
+            window = {json.dumps(get(s, "vm", query["tenant"], query["address"])) for s in range(min(lowest(t0 - 4), LAST), highest(t1) + 1)}
+            v = json.loads(window.pop())
+            if not window and v and body["confirmed"]:
+                h, src, what = v["host"], query["from"], (at(t0), e["via"], e["path"], body["verdict"], body["problems"], stall(t0, t1))
+                if h and (always(t0 - 0.2, t1, "dead", h) or always(t0 - 0.2, t1, "dead", src)) or not h and connected(src, t0, t1):
+                    check("D62 a trace says reachable only if it is so", body["verdict"] != "reachable", *what)
+                elif h and connected(h, t0 - 1, t1) and connected(src, t0 - 1, t1) and always(t0 - 1, t1, "link", src, h):
+                    check("D62 a trace calls no reached VM unreachable", body["verdict"] != "unreachable", *what)
+    elif path == ["status"]:
         converged_at.append((t1, body["converged_seq"], e["via"]))
     elif path in (["hosts"], ["fleet"]):
         for h, state in [(h["name"], h["state"]) for h in body["items"]] if path == ["hosts"] else zip(body["names"] or [], body["states"] or []):
@@ -665,6 +707,8 @@ for t0, t1, source, tenant, address, path, flow in probes.values():
     if sure and len(later) > 1 and all(h and connected(h, t0, t1x) and all(always(t0 - 3, t1x, "link", o, h) for o in (source, host)) for _, h, _ in later):
         moves = sum(op != "set_groups" for _, _, op in later[1:])
         # The old host cannot relay a probe back to its source (D8), so the new host may lose one before the move is answered.
+        if moves >= 2 and source not in [h for _, h, _ in later]:
+            judge("B10 two moves black-hole nothing for over 0.5 s", got or t0 < acked.get(later[-1][0], INF) + 0.5, later, [at(acked.get(x[0], INF)) for x in later])
         moves < 2 and not any(h == source and op == "move" and t0 < acked.get(x, INF) for x, h, op in later[1:]) and judge("B10 one move loses no probe" if moves else "D122 N84 a change of groups loses no probe", got, later, [at(acked.get(x[0], INF)) for x in later])
     if path and path[0][1] != NOT_READY and not sure and always(owed_at(seq) - 4.5, t1x, "connected", source) and host and due[-1] == real[-1] and connected(host, t0 - 3, t1x) and always(t0 - 3, t1x, "link", source, host):
         judge("N17 D12 a host that is back and ready is right", got == host and ends[5] == seq, real[-3:], "owed", at(owed_at(seq)))

@@ -119,6 +119,7 @@ class Load:
     def read(self, dice, path, by=None, via=None):
         via, began = via or dice.choice(self.api.servers), now()
         status, answer = self.api.ask(via, "GET", path, token=by and secret(by))
+        answer = {} if path == "/v1/backup" and status == 200 else answer
         self.log(kind="read", path=path, by=by, via=via, t0=began, t1=now(), status=status, body=answer)
         return status, answer
 
@@ -268,6 +269,17 @@ class Load:
             else:
                 self.pool.submit(self.read, dice, dice.choice([f"{t}/vms/v{dice.randrange(4)}", f"{t}/vms/v0", f"{t}/prefixes/p{dice.randrange(4)}", f"{t}/groups/g{dice.randrange(5)}", t + "/dhcp", t + "/quota",
                                                                f"{t}/addresses/10.0.0.{dice.randint(1, 6)}/history?limit={dice.choice([1, 5])}", "/v1/status", "/v1/status", "/v1/hosts", "/v1/fleet"]), by)
+
+    def inspector(self, by, dice):
+        """Traces, edges, pods and health."""
+        while not stop.wait(dice.expovariate(12)):
+            h = dice.choice(rig.hosts)
+            self.pool.submit(self.read, dice, dice.choice([f"/v1/trace?tenant=still&address={dice.choice(rig.hosts)}-{dice.randrange(2)}&from={h}", f"/v1/trace?tenant=slow&address=s{dice.randrange(150)}&from={h}", "/v1/edges", "/v1/pods", "/v1/tokens", "/v1/backup"]))
+
+    def heavy(self, by, dice):
+        """Large groups that are in use, edited again and again, as behind api-2 and routing-3."""
+        while not stop.wait(dice.expovariate(2)):
+            self.write(by, dice, [{"op": "put_group", "tenant": "big", "name": "g1", "rules": [{"direction": d, "protocol": "tcp", "ports": str(p)} for d in ("in", "out") for p in dice.sample(range(1, 60000), 200)]}])
 
     def repeater(self, by, dice):
         while not stop.wait(dice.expovariate(8)):
@@ -541,12 +553,14 @@ if __name__ == "__main__":
                    + [{"op": "start", "tenant": "bulk", "vm": f"{'b' * 50}{i}", "host": rig.hosts[i % len(rig.hosts)]} for i in range(30)]
                    + [{"op": "start", "tenant": "still", "vm": f"{h}-{i}", "host": h, **({"address": f"10.0.200.{n + 1}"} if i else {})} for n, h in enumerate(rig.hosts) for i in (0, 1)]})
         crews = [[(f"w{i}", "writer") for i in range(6)] + [("t0", "writer", "twin"), ("h0", "hosts_own"), ("r0", "repeater"), ("k", "tokens"), ("f", "filler")],
-                 [("s0", "slow_writer"), ("s1", "slow_writer"), ("b0", "bulk"), ("c0", "tenants"), ("c1", "tenants"), ("op", "operator"), ("rd", "reader"), ("r1", "repeater")]]
+                 [("s0", "slow_writer"), ("s1", "slow_writer"), ("b0", "bulk"), ("c0", "tenants"), ("c1", "tenants"), ("op", "operator"), ("rd", "reader"), ("in", "inspector"), ("hv", "heavy"), ("r1", "repeater")]]
         special = {"t0": grant("t0", "tenant", tenant="twin"), "h0": grant("h0", "host", node=rig.hosts[0]), "rd": grant("rd", "reader")}
         for by, *_ in crews[0] + crews[1]:
             rig.api.ok("PUT", "/v1/tokens/" + by, special.get(by) or grant(by, "admin"))
         loads = [multiprocessing.Process(target=lambda i=i: Load(f"load{i}").run(crews[i]), daemon=True) for i in (0, 1)]
         watchers = [multiprocessing.Process(target=streams, daemon=True), multiprocessing.Process(target=prober, args=(ids,), daemon=True)]
+        cli = subprocess.Popen(["bin/perch", "watch", "--json", "--after", "0", "--lab", rig.dir], stdout=open(args.out + "/watch.jsonl", "w"), stderr=open(args.out + "/watch.err", "w"))
+        rig.mine.append(cli)
         [p.start() for p in watchers + loads]
         threading.Thread(target=stalls, daemon=True).start()
         try:
