@@ -74,6 +74,7 @@ test: build
 	status=0; \
 		go test -count=1 -timeout 30m $(searches) || status=1; \
 		go test -count=1 $(alone) || status=1; \
+		go -C checks/audit test -count=1 || status=1; \
 		go test -count=1 -p $(at-once) -timeout 15m $(others) || status=1; \
 		bin/perch check --hosts 20 --rate 100 && exit $$status
 	@$(report-known-bugs)

@@ -860,3 +860,14 @@ So none shows converged hosts that disagree, though that is not proved of each. 
 - `pod-cut-off` broke D10 four times, by bug P5.
 
 `edges-flicker` was then run alone, at load averages of over 300, and was void. Requests took over 5 s before its first fault. It broke B3, B10, D3, D4, D5, D100, D105 and D107.
+
+## Run 32: the scripts and the packages at 67602299, on a crowded machine
+
+`make systemd-check` passed, and lost none of 27,781 pings in the install and 161,587 in the upgrade.
+
+The scripts ran seven at a time, at load averages of up to 870: 440 passed, and 11 failed.
+
+- Four showed bugs that were then open: 1706, 1707, 1708 and 1643.
+- `keys-and-stream-survive-faults`, `members-change-under-load` and `member-is-cloned` failed at the highest load.
+- `one-tenants-flood-holds-up-no-other` could not make its flood. In `devices-come-and-go-during-a-listing` a start got 409, and in `sctp-path-follows-its-association` a wait ran out.
+- `redeployed-domain-comes-back-after-a-restore` got one of two VMs back.

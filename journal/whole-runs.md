@@ -47,6 +47,8 @@ In `old-disk` a restarted server took 3.9 s to start. The seven then passed in o
 `60407a89` **failed** in `make race`, with a few small labs beside it: the script `demo` got 504 for 8.1 s. With the race detector on 4 shared cores that script failed 1 run of 3, and 1 of 2 at 54f1d9a9; on fewer it failed both runs.
 So `make race` now runs the scripts by themselves. Servers that lack processors still answer so, which is bug 54.
 
+`fed3fe0a` **failed** in CI after 2,759 s, in one test of `make race`, by [bug 1900](bugs/1900-advertisement-changes-a-tests-mtu.md).
+
 ## The pieces of CI on 8 crowded cores
 
 The code was that of `6b15de6` with the fixes of bugs 200 and 201, and for the later runs that of `602d786`. Tests and two labs ran at once, on cores that CI would give to one lab. The two checks at 4,000 hosts were not run.
