@@ -550,7 +550,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1901](1901-vm-groups-undoes-a-rivals-untracked.md) | `perch vm groups` undoes a change of `untracked` that is made at the same moment | partly fixed |
 | [1902](1902-hosts-cut-apart-fire-no-alert.md) | a tunnel that fails between two racks is in no metric, so no alert fires | fixed |
 | [1903](1903-batch-takes-a-null-despite-headless.md) | a batch takes `"despite_headless": null`, which alone gets 422 | fixed |
-| [1904](1904-move-to-the-senders-host-loses-packets.md) | a VM that moves to its sender's host loses that sender's packets for a moment | fixed |
+| [1904](1904-move-to-the-senders-host-loses-packets.md) | a VM that moves to its sender's host loses that sender's packets for a moment | partly fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

@@ -9,7 +9,7 @@ import (
 // which lies under every port, is then set last. That is safe only if this plan uncovers nothing else at the address.
 func (p *plan) makeBeforeBreak() {
 	in := func(first, last int) []Step { return slices.Concat(slices.Concat(p.steps[first : last+1]...)...) }
-	if len(p.steps[wirePorts]) == 0 || len(in(setShares, deleteBlocks)) > 0 {
+	if len(p.arrivals) == 0 || len(in(setShares, deleteBlocks)) > 0 {
 		return
 	}
 	under := func(w Wiring) Route {
@@ -17,7 +17,7 @@ func (p *plan) makeBeforeBreak() {
 	}
 	waits, filled := map[Route]bool{}, in(deleteVacancies, deleteVacancies)
 	for _, wire := range in(wirePorts, wirePorts) {
-		waits[under(wire.Wiring)] = !slices.ContainsFunc(filled, func(s Step) bool {
+		waits[under(wire.Wiring)] = slices.Contains(p.arrivals, under(wire.Wiring)) && !slices.ContainsFunc(filled, func(s Step) bool {
 			return s.Route.Tenant == wire.Wiring.Tenant && s.Route.Prefix.Contains(wire.Wiring.Addr)
 		})
 	}

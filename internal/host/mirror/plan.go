@@ -73,6 +73,8 @@ type plan struct {
 	whole   map[route.TenantID]bool // the tenants of which every route is compared
 	objects []route.Object          // those that have changed
 	closed  bool                    // some tenant has left the kernel
+
+	arrivals []Route // those that drop, for VMs of this host, in place of a way to another
 }
 
 func (p *plan) add(stage int, s Step) {

@@ -44,6 +44,9 @@ func (p *plan) compareException(k route.Key) {
 	case r.State == route.Announced:
 		p.set(t, t.exception(k), p.via(r.Host))
 	default:
+		if _, here := p.local[k]; here && t.sendsTo(k, p.shares).IsValid() {
+			p.arrivals = append(p.arrivals, t.exception(k).route(t.ID, netip.Addr{}))
+		}
 		p.set(t, t.exception(k), netip.Addr{})
 	}
 }
@@ -60,15 +63,20 @@ func (p *plan) inherit(shares map[route.Share]netip.Addr) {
 			continue
 		}
 		if r, _ := p.table.Exception(t.Tenant, k); r.State == route.Owed {
-			via, hidden := t.routes[t.exception(k)]
-			if block, ok := t.block(t.Share(k)); ok && !hidden && !t.vacant.drops(t.Addr(k)) {
-				via = cmp.Or(t.routes[block], shares[t.layout.Share(t.Addr(k))])
-			}
-			if via.IsValid() && via == p.via(r.Host) {
+			if via := t.sendsTo(k, shares); via.IsValid() && via == p.via(r.Host) {
 				p.inherited[k] = r.Seq
 			}
 		}
 	}
+}
+
+// sendsTo returns the host to which a kernel with these shares sends an address's packets, if any.
+func (t *tenant) sendsTo(k route.Key, shares map[route.Share]netip.Addr) netip.Addr {
+	via, hidden := t.routes[t.exception(k)]
+	if block, ok := t.block(t.Share(k)); ok && !hidden && !t.vacant.drops(t.Addr(k)) {
+		return cmp.Or(t.routes[block], shares[t.layout.Share(t.Addr(k))])
+	}
+	return via
 }
 
 // disinherit has those that are still owed drop, as they do in the table.
