@@ -128,10 +128,12 @@ func TestATunnelThatFailsInPartIsNamed(t *testing.T) {
 func TestAHostThatStartsReachesAVMThatWasMovedToItsOwnHostAsThatAgentWent(t *testing.T) {
 	w := newWorld(t, 5)
 	server := w.move(w.start("blue/server", "host-3"), "host-2")
+	unheardOf := w.start("blue/unheard-of", "host-3")
 	w.killMachine("host-1")
 	w.within(withdrawal, "one host was down", func() bool { return w.state("host-1") == api.Down })
 	w.fault(lab.Kill, "host-2")
-	w.save(op(api.Move, Name(server), "host-2"))
+	_, err := w.client.Atomic(t.Context(), []api.Op{op(api.Move, Name(unheardOf), "host-2"), op(api.Move, Name(server), "host-2")})
+	w.must(err)
 	w.within(withdrawal, "the other was headless", func() bool { return w.state("host-2") == api.Headless })
 	w.restart("host-1")
 	w.within(patience, "the new host was up", func() bool { return w.state("host-1") == api.Up })
@@ -139,4 +141,7 @@ func TestAHostThatStartsReachesAVMThatWasMovedToItsOwnHostAsThatAgentWent(t *tes
 	inbox, sender := w.capture(Name(server), "eth0"), w.sender(client)
 	w.within(withdrawal, "it had the route", func() bool { return w.fate(client, server.Address) != Drop })
 	inbox.sees("a packet from the new host", sender.send(packet{to: server.Address}))
+	if fate := w.fate(client, unheardOf.Address); fate != Drop {
+		t.Errorf("a packet for a VM that its host never had has the fate %q", fate)
+	}
 }

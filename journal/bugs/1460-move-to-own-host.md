@@ -20,6 +20,7 @@ At first a reflector took such a move as announced (ccc1094e). The simulator and
 
 A host that starts, or learns of the move from a snapshot, has no old route to keep. So from level 12, helpers that keep one [vouch for it](1672-emptied-reflectors-lack-an-absent-agents-routes.md) when only that host's kernel answers, and two of them confirm it.
 Those helpers have given the route up if its host has said that the VM has no port.
+A tester then showed that any earlier pending route of that host kept them from vouching (`routing/move-to-own-host-after-a-start`). They now name the routes that they leave out, up to 100 spans of seqs.
 
 ## What it cost
 

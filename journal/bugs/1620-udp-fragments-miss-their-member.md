@@ -28,4 +28,4 @@ Or no UDP ports could be hashed. All of a client's UDP would then reach one memb
 
 ## Test
 
-`TestAFragmentedUDPDatagramReachesItsFlowsMember` is expected to fail.
+`TestAFragmentedUDPDatagramReachesItsFlowsMember` and `TestAFragmentedIPv6DatagramReachesItsFlowsMember` are expected to fail.

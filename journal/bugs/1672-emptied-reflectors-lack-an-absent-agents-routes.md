@@ -18,7 +18,7 @@ From level 12, a helper that hears an echo says up to which seq its own table ha
 
 ## Cost
 
-A route that the helper has as pending hides all later ones of that host. And a helper that has started since has nothing to vouch for, so a reflector that draws one learns only from its peers.
+A helper that has started since has nothing to vouch for, so a reflector that draws one learns only from its peers.
 
 ## Test
 

@@ -1,9 +1,11 @@
 package fib
 
 import (
+	"cmp"
 	"container/heap"
 	"iter"
 	"maps"
+	"slices"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -58,21 +60,25 @@ func (t *Table) OwedByHeadless() iter.Seq[route.Route] {
 	}
 }
 
-// mostOwedSearched bounds the work of FirstOwed.
+// mostOwedSearched bounds the work of OwedByHost.
 const mostOwedSearched = 4096
 
-// FirstOwed returns the seq of each host's first VM whose route is pending, other than by a move to its own host. It returns nil if too many routes are.
-func (t *Table) FirstOwed() map[route.HostID]route.Seq {
+// OwedByHost returns the seqs of the routes that are pending, other than by a move to a VM's own host. It returns nil if too many are.
+func (t *Table) OwedByHost() map[route.HostID]wire.Spans {
 	if len(t.owed) > mostOwedSearched {
 		return nil
 	}
-	first := map[route.HostID]route.Seq{}
-	for _, r := range t.owed {
-		if seq, has := first[r.Host]; (!has || r.Seq < seq) && !t.previous[r.Key].stays {
-			first[r.Host] = r.Seq
+	owed := map[route.HostID]wire.Spans{}
+	for _, r := range slices.SortedFunc(t.Owed(), func(a, b route.Route) int { return cmp.Compare(a.Seq, b.Seq) }) {
+		switch spans := owed[r.Host]; {
+		case t.previous[r.Key].stays:
+		case len(spans) > 0 && spans[len(spans)-1] >= r.Seq:
+			spans[len(spans)-1] = r.Seq + 1
+		default:
+			owed[r.Host] = append(spans, r.Seq, r.Seq+1)
 		}
 	}
-	return first
+	return owed
 }
 
 // settled returns the seq up to which no route is awaited.

@@ -14,7 +14,10 @@ import (
 
 // newService6 has three members that share an address of each family, behind the ambush's sender as their gateway.
 func newService6(t *testing.T) (gateway wiretap, members []wiretap) {
-	m := newAmbush6(t)
+	return serviceIn(newAmbush6(t))
+}
+
+func serviceIn(m *ambush) (gateway wiretap, members []wiretap) {
 	vms := []*vm{m.victim, m.b.start(blue, "10.0.0.3"), m.a.start(blue, "10.0.0.4")}
 	for _, cidr := range []string{"2001:db8::1/128", "100.64.0.1/32"} {
 		m.routePrefix(cidr, vms...)
@@ -80,6 +83,7 @@ func TestFragmentsOfAConnectionReachItsMember(t *testing.T) {
 // A splitFlow is an IPv4 flow whose ports lead to one member, and whose addresses alone lead to another.
 type splitFlow struct {
 	t                    *testing.T
+	hosts                []*host
 	gateway              wiretap
 	members              []wiretap
 	first, later         packet // fragments of one datagram
@@ -87,8 +91,9 @@ type splitFlow struct {
 }
 
 func newSplitFlow(t *testing.T) splitFlow {
-	f := splitFlow{t: t}
-	f.gateway, f.members = newService6(t)
+	m := newAmbush6(t)
+	f := splitFlow{t: t, hosts: []*host{m.a, m.b}}
+	f.gateway, f.members = serviceIn(m)
 	from, service := ip("198.51.100.1"), netip.MustParseAddrPort("100.64.0.1:5060")
 	f.first = packet{from: from, to: service.Addr(), toPort: service.Port(), fragment: moreFragments}
 	f.later = packet{from: from, to: service.Addr(), fragment: 100}
@@ -103,14 +108,18 @@ func newSplitFlow(t *testing.T) splitFlow {
 // send returns the member that gets the packet.
 func (f splitFlow) send(p packet, protocol byte) int {
 	f.gateway.send(GatewayMAC, unix.ETH_P_IP, p.as(protocol))
+	return nextReceiver(f.t, f.members)
+}
+
+func nextReceiver(t *testing.T, members []wiretap) int {
 	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); {
-		for i, member := range f.members {
+		for i, member := range members {
 			if len(member.secrets()) > 0 {
 				return i
 			}
 		}
 	}
-	f.t.Fatal("no member got a fragment")
+	t.Fatal("no member got a fragment")
 	return 0
 }
 
@@ -142,6 +151,52 @@ func TestFragmentsThatComeSecondsAfterTheirFirstFollowIt(t *testing.T) {
 	expect("TCP's first fragment", f.first, unix.IPPROTO_TCP, f.byPorts)
 	time.Sleep(2200 * time.Millisecond)
 	expect("TCP's late fragment", f.later, unix.IPPROTO_TCP, f.byPorts)
+}
+
+// age makes every first fragment that the hosts remember some seconds older.
+func (f splitFlow) age(seconds uint32) {
+	for _, h := range f.hosts {
+		var index uint32
+		var entry uint64
+		entries := h.kernel.maps.Fragments.Iterate()
+		for entries.Next(&index, &entry) {
+			if entry != 0 {
+				must(f.t, h.kernel.maps.Fragments.Put(index, entry>>32<<32|uint64(uint32(entry)-seconds<<8)))
+			}
+		}
+		must(f.t, entries.Err())
+	}
+}
+
+func TestAFirstFragmentIsForgottenAfterAMinute(t *testing.T) {
+	f := newSplitFlow(t)
+	f.send(f.first, unix.IPPROTO_SCTP)
+	f.age(1)
+	if got := f.send(f.later, unix.IPPROTO_SCTP); got != f.byPorts {
+		t.Errorf("after a second, member %d got a fragment for member %d", got, f.byPorts)
+	}
+	f.age(60)
+	if got := f.send(f.later, unix.IPPROTO_SCTP); got != f.byAddresses {
+		t.Errorf("after a minute, member %d got a fragment for member %d", got, f.byAddresses)
+	}
+}
+
+func TestAFragmentedIPv6DatagramReachesItsFlowsMember(t *testing.T) {
+	gateway, members := newService6(t)
+	first := packet6{from: ip("3fff::1"), to: ip("2001:db8::1"), toPort: 5060, extensions: []extension{fragmentAt(1)}}
+	memberOf := func(fromPort, toPort uint16) int {
+		return slotOf6(netip.AddrPortFrom(first.from, fromPort), netip.AddrPortFrom(first.to, toPort)) % len(members)
+	}
+	for memberOf(first.fromPort, first.toPort) == memberOf(0, 0) {
+		first.fromPort++
+	}
+	gateway.send6(first)
+	knownbug.Expect(t, knownbug.Bug{ID: "1620", Failure: "another member"}, func() error {
+		if nextReceiver(t, members) != memberOf(first.fromPort, first.toPort) {
+			return errors.New("the datagram reached another member than its flow's")
+		}
+		return nil
+	})
 }
 
 func TestAFragmentedUDPDatagramReachesItsFlowsMember(t *testing.T) {

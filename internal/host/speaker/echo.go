@@ -38,25 +38,23 @@ func (round *PingRound) countEchoes() {
 	}
 }
 
-// Vouch adds to each echo of a result how far this host's table has that host's routes as confirmed. It needs level 12.
+// Vouch adds to each echo of a result which of that host's routes this host's table has as confirmed. It needs level 12.
 func (p *Pinger) Vouch(result *wire.PingResult) {
-	var firstOwed map[route.HostID]route.Seq
+	var owed map[route.HostID]wire.Spans
 	for i := range result.Reached {
 		echo := &result.Reached[i]
 		if !echo.IsEcho() {
 			continue
 		}
-		if firstOwed == nil {
-			firstOwed = p.table.FirstOwed()
+		if owed == nil {
+			owed = p.table.OwedByHost()
 		}
-		if firstOwed == nil {
+		if owed == nil {
 			return
 		}
 		echo.AsOf = p.table.Cursor()
 		echo.Given = echo.AsOf
-		if first, isOwed := firstOwed[echo.Host]; isOwed {
-			echo.Given = min(echo.Given, first-1)
-		}
+		echo.Unwired = owed[echo.Host].Page(0)
 	}
 }
 

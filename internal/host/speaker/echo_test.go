@@ -72,7 +72,7 @@ func TestAHelperVouchesForNoRouteThatItHasAsPending(t *testing.T) {
 	table.Apply(&update)
 	result := wire.PingResult{Reached: []wire.Reached{wire.EchoOf(2), wire.EchoOf(3), {Host: 4, Ready: true, Cursor: 1}}}
 	NewPinger(table, nil, nil).Vouch(&result)
-	want := []wire.Reached{{Host: 2, Ready: true, Given: 4, AsOf: 9}, {Host: 3, Ready: true, Given: 9, AsOf: 9}, {Host: 4, Ready: true, Cursor: 1}}
+	want := []wire.Reached{{Host: 2, Ready: true, Given: 9, AsOf: 9, Unwired: wire.Spans{5, 6}}, {Host: 3, Ready: true, Given: 9, AsOf: 9}, {Host: 4, Ready: true, Cursor: 1}}
 	if !reflect.DeepEqual(result.Reached, want) {
 		t.Errorf("the helper reports %+v", result.Reached)
 	}
@@ -86,12 +86,12 @@ func TestAHelperVouchesForNoPendingMoveHome(t *testing.T) {
 	table.Apply(&update)
 	result := wire.PingResult{Reached: []wire.Reached{wire.EchoOf(2)}}
 	NewPinger(table, nil, nil).Vouch(&result)
-	if given := result.Reached[0].Given; given != 4 {
-		t.Errorf("the helper vouches up to seq %d", given)
+	if except := result.Reached[0].Unwired; !except.Has(5) {
+		t.Errorf("the helper vouches for all but %v", except)
 	}
 }
 
-// Bug 1460. Two VMs are moved to host 2, which has the first already.
+// Bug 1460. Two VMs are moved to host 2, which has the second already.
 func TestAHelperVouchesForAMoveToAVMsOwnHost(t *testing.T) {
 	tenants := []route.Tenant{{ID: 1, Seq: 1, CIDR: netip.MustParsePrefix("10.0.0.0/24")}}
 	table := fib.New(1, 0)
@@ -102,11 +102,11 @@ func TestAHelperVouchesForAMoveToAVMsOwnHost(t *testing.T) {
 	table.Apply(&placed)
 	table.SetUp(route.HostSet{0b1110})
 	moved := wire.Update{From: 4, To: 6}
-	moved.Routes.Add(route.Route{Key: a, Seq: 5, Host: 2, State: route.Owed}, route.Route{Key: b, Seq: 6, Host: 2, State: route.Owed})
+	moved.Routes.Add(route.Route{Key: b, Seq: 5, Host: 2, State: route.Owed}, route.Route{Key: a, Seq: 6, Host: 2, State: route.Owed})
 	table.Apply(&moved)
 	result := wire.PingResult{Reached: []wire.Reached{wire.EchoOf(2)}}
 	NewPinger(table, nil, nil).Vouch(&result)
-	if given := result.Reached[0].Given; given != 5 {
-		t.Errorf("the helper vouches up to seq %d", given)
+	if echo := result.Reached[0]; echo.Given != 6 || !echo.Unwired.Has(5) || echo.Unwired.Has(6) {
+		t.Errorf("the helper reports %+v", echo)
 	}
 }

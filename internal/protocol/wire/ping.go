@@ -51,7 +51,7 @@ type Reached struct {
 
 	// Given goes on from Cursor, by SignedAssigns: the host runs every VM that it was given up to this
 	// seq, unless that had left it again by AsOf. Both are zero if there were none.
-	// In an echo, from level 12, the helper's table is at AsOf, and has the host's routes up to Given as confirmed.
+	// In an echo, from level 12, the helper's table is at AsOf, and has the host's routes up to Given as confirmed, but for those in Unwired.
 	Given, AsOf route.Seq
 
 	// Unwired is what Cursor and Given leave out. It has each VM that has no port, also one

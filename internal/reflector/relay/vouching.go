@@ -1,6 +1,8 @@
 package relay
 
 import (
+	"slices"
+
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
 )
@@ -12,6 +14,7 @@ import (
 type voucher struct {
 	helper  route.HostID
 	through route.Seq
+	except  wire.Spans
 }
 
 // takeVoucher confirms the routes that two helpers vouch for.
@@ -23,12 +26,14 @@ func (r *Relay) takeVoucher(h *hostSession, echo wire.Reached) {
 	if echo.AsOf > r.intent() || echo.AsOf.Epoch() != r.intent().Epoch() {
 		return
 	}
-	last, next := r.pings.vouchers[echo.Host], voucher{h.id, min(echo.Given, echo.AsOf)}
+	last, next := r.pings.vouchers[echo.Host], voucher{h.id, min(echo.Given, echo.AsOf), slices.Clone(echo.Unwired)}
 	r.pings.vouchers[echo.Host] = next
 	if last.helper == next.helper {
 		return
 	}
 	for _, vm := range r.rib.Unannounced(echo.Host, min(last.through, next.through)) {
-		r.accept(vm)
+		if !last.except.Has(vm.Seq) && !next.except.Has(vm.Seq) {
+			r.accept(vm)
+		}
 	}
 }
