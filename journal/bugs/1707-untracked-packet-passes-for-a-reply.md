@@ -19,9 +19,13 @@ A packet that a rule lets out, in a flow that its receiver opened, now leaves as
 That alone would drop answers while a VM goes from tracked with `in` to untracked with `in` and `out`, or back. So a change of tracking now has a label, as [a change of groups](1157-senders-groups-meet-other-rules.md) has.
 A host that has the label goes by that. For those that lack it, the sender's host speaks as the port was before.
 
+A tester found two faults in that. It revived the replies of a rule in that had gone: an unsettled packet now needs a present rule that may let its request in (`TestAVMThatBecomesUntrackedGetsNoRepliesBackByAFormerRule`, `security/newly-untracked-vm-sends-by-no-rule`).
+And it spread [bug 891](891-new-combination-is-unknown.md) to the successor of a VM that had only become untracked (`TestTheSuccessorOfAVMThatOnlyBecameUntrackedSendsItsOwnSet`, `security/successor-of-an-untracked-vm-is-heard`).
+
 ## What it cost
 
-A change of tracking alone is fed to every host, and its wait gets 202 while a host of the tenant is absent. During one, answers to a port with no flow can be lost: [bug 1800](1800-answer-that-no-port-vouches-for.md).
+A change of tracking alone is fed to every host, and its wait can get 202 while a host of the tenant is absent. If the VM has rules in and out that name groups, such a host may pass its answers by the rules in that it last had.
+Bug 891 now covers the successor of a VM that has become tracked. During either change, answers to a port with no flow can be lost: [bug 1800](1800-answer-that-no-port-vouches-for.md).
 
 ## Test
 

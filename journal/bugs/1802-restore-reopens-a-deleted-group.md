@@ -14,11 +14,14 @@ The restore [narrows each group](1225-restore-brings-back-old-rules.md) by the r
 
 ## Fix
 
-Reflectors keep the last rules of deleted groups, in their file too. They also tell the digest of each group's name, and a backup's group keeps only what a later one of its name allows.
+Reflectors keep the last rules of deleted groups, in their file too. They also tell the digest of each group's name, and a backup's group keeps only what the last one of its name allowed.
+A tester found that this at first missed one that had been deleted too (`security/restore-keeps-a-twice-deleted-group-narrow`).
 
 ## What it cost
 
-Up to 1 MiB at each reflector, past which it forgets the oldest. A group that was emptied before its deletion comes back empty, unless `--reopen` is given. Names have digests only from level 12.
+Up to 1 MiB at each reflector, past which it forgets the oldest. A group that was emptied before its deletion comes back empty, unless `--reopen` is given.
+
+Reflectors hear no names below level 12, so a group that was made again then stays a case of bug 1225.
 
 ## Test
 

@@ -197,15 +197,16 @@ func TestARestoreOpensNoGroupThatWasDeletedOrMadeAgain(t *testing.T) {
 		must(0, set.Run())
 	}
 	makeSame()
+	change("set blue/twice in out")
 	s.run("perch backup backup")
-	change("delete blue/same")
+	change("delete blue/twice", "set blue/twice out", "delete blue/twice", "delete blue/same")
 	makeSame()
 	change("delete blue/early", "set blue/deleted out", "delete blue/deleted", "delete blue/remade", "set blue/remade out --wait")
 	s.stop("control-1")
 	s.restartGently("reflector-1")
 	s.start("control-2", s.restoreOnceReflectorsAnswer("backup"), "")
 	s.awaitReflectors("control-2")
-	for name, letsIn := range map[string]bool{"early": true, "same": true, "remade": false, "deleted": false} {
+	for name, letsIn := range map[string]bool{"early": true, "same": true, "remade": false, "deleted": false, "twice": false} {
 		if group := s.run("perch group show --json blue/" + name); strings.Contains(group, `"in"`) != letsIn || !strings.Contains(group, `"out"`) {
 			t.Errorf("after the restore, %s is %s", name, group)
 		}

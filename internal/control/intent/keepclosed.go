@@ -89,7 +89,7 @@ func (n *narrowing) narrowGroups() {
 		n.noteNamed(old.GroupSet)
 		last, known := n.lastRules[old.ID]
 		narrowed := known && n.narrow(old.ID, last)
-		if later := n.lastNamed[route.DigestOfName(old.name)]; later != nil && !slices.Contains(later.Groups, old.ID) {
+		if later := n.lastNamed[route.DigestOfName(old.name)]; later != nil && !slices.ContainsFunc(later.Groups, n.predatesBackup) {
 			narrowed = n.narrow(old.ID, rulesByName(later, ids)) || narrowed
 		}
 		if narrowed {
@@ -97,6 +97,9 @@ func (n *narrowing) narrowGroups() {
 		}
 	}
 }
+
+// predatesBackup reports whether the backup has a group, or knows it as deleted.
+func (n *narrowing) predatesBackup(id route.SetID) bool { return n.backup.withID(n.t.ID, id) != nil }
 
 // rulesByName returns a later group's rules. Each group that they name gets the id that the backup has for its name.
 func rulesByName(later *route.PortRules, ids map[route.NameDigest]route.SetID) (rules []route.Rule) {

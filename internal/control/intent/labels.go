@@ -41,6 +41,7 @@ func (s *State) relabel(t *tenant, v vm, from, to route.Groups, reach Reach) {
 	if l.Sent == l.Set {
 		l.Sent = from
 	}
+	l.OnlyUntracked = len(l.Read) == 0 && to == route.GroupsOf(from.Set(), true)
 	if len(l.Read) == 0 {
 		l.WasUntracked = from.Untracked()
 	}
@@ -74,7 +75,7 @@ func (s *State) followsNothingUnheard(t *tenant, to route.SetID, reach Reach) bo
 func (s *State) labelNewVM(t *tenant, key route.Key, groups route.Groups) {
 	last := s.labelOf(key)
 	l := route.Label{Key: key, Set: groups, Sent: groups, Former: last.Former, WasUntracked: groups.Untracked()}
-	for _, label := range last.Read {
+	for _, label := range last.Redefined() {
 		if !l.MayBeMisread(label) {
 			l.Former = append(l.Former, label)
 		}
@@ -96,7 +97,7 @@ func (s *State) settleLabel(had route.Placement) {
 	}
 	l := s.labelOf(had.Key)
 	if len(l.Read) == 0 || l.Sent == l.Set && l.WasUntracked == l.Set.Untracked() {
-		l.Former = l.Read
+		l.Former = l.Redefined()
 		l.Read = nil
 	} else {
 		l.Former = nil

@@ -176,3 +176,17 @@ func TestAStartTakesAnAddressWhereItWouldBeMisreadOnlyIfItsBlockHasNoOther(t *te
 		}
 	}
 }
+
+// Bug 1707.
+func TestTheSuccessorOfAVMThatOnlyBecameUntrackedSendsItsOwnSet(t *testing.T) {
+	s := withVMs(1)
+	raise(s, level.L12)
+	first, untrack := inGroups(start(1, 1), "a"), putFirstIn("a")
+	first.Address = "10.0.0.1"
+	untrack.Untracked = true
+	mustDo(t, s, vmOp(api.Stop, 1, ""), setGroup("a"), first, untrack, vmOp(api.Stop, 1, ""), first)
+	v, _ := s.findVM(s.tenants["blue"], "vm-1")
+	if l := s.labelOf(v.Key); l.Sent != l.Set {
+		t.Errorf("the label is %+v", l)
+	}
+}

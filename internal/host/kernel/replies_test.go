@@ -151,3 +151,19 @@ func TestAVMThatReturnsToItsFirstGroupGetsNoRepliesByItsSecond(t *testing.T) {
 	s.putIn(client, 2)
 	c.answers(false, "to the first group")
 }
+
+// Bug 1707. The wait for the end of the rule in has not included the client's host, so the server's must enforce that.
+func TestAVMThatBecomesUntrackedGetsNoRepliesBackByAFormerRule(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	client, server := s.add(theClient), s.add(theServer)
+	cells := []cell{{
+		older: {theServer: {route.GroupsOf(2, false), anyPeer, otherGroup}},
+		newer: {theServer: {route.GroupsOf(2, true), noPeer, otherGroup}},
+	}}
+	s.give(theClient, older, cells)
+	s.give(theServer, newer, cells)
+	c := talk{s, client, server, message{from: client.at(4, 1), to: server.at(4, 1), protocol: policy.UDP}}
+	c.asks(false, "with no rule in")
+	c.answers(false, "with no rule in")
+}

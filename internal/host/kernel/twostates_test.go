@@ -230,7 +230,7 @@ func (s *securedSite) play(cells []cell, behind int, wasOpen bool) (misses []mis
 	return misses
 }
 
-// isBug1800 reports whether an answer was dropped at a port with no flow, because the server's host could not call it a reply.
+// isBug1800 reports whether an answer was dropped because the server's host could not call it a reply.
 func (m miss) isBug1800() bool {
 	atClient, atServer := m.cell[m.behind], m.cell[1-m.behind]
 	if m.packet == finalAnswer {
@@ -243,7 +243,8 @@ func (m miss) isBug1800() bool {
 	isUnvouched := server.groups.Untracked() || server.in == peersGroup && hasRegrouped ||
 		server.out == peersGroup && !server.allows(server.in, atServer[theClient])
 	needsFlow := !atClient[theServer].allows(atClient[theServer].out, atClient[theClient])
-	return !m.arrived && (isSilent || m.packet == promptAnswer) && hasNoFlow && isUnvouched && needsFlow
+	takesNoRequest := server.groups.Untracked() && server.in == noPeer && server.out == peersGroup
+	return !m.arrived && (isSilent || m.packet == promptAnswer) && (hasNoFlow || takesNoRequest) && isUnvouched && needsFlow
 }
 
 // isBug1808 reports whether an untracked server's unsettled answer has taken over the flow of a client, which has then lost a rule.

@@ -21,12 +21,15 @@ type Label struct {
 	NewAlias bool
 	// WasUntracked is what the VM is to a host that lacks all the changes in Read. It means nothing while that is empty.
 	WasUntracked bool
+	// OnlyUntracked says that the VM has done nothing but become untracked, so every host reads its label as the same set.
+	OnlyUntracked bool
 }
 
 // The bits of the first byte of a label's body.
 const (
 	labelNewAlias = 1 << iota
 	labelWasUntracked
+	labelOnlyUntracked
 )
 
 // MaxLabels bounds Label.Read, and Label.Former.
@@ -34,7 +37,15 @@ const MaxLabels = 16
 
 // MayBeMisread reports whether a host that is behind may take a label from this address for another set than its own.
 func (l Label) MayBeMisread(label SetID) bool {
-	return len(l.Former) >= MaxLabels || slices.Contains(l.Former, label) || slices.Contains(l.Read, label)
+	return len(l.Former) >= MaxLabels || slices.Contains(l.Former, label) || slices.Contains(l.Redefined(), label)
+}
+
+// Redefined returns the labels of Read that stand for another set than their own at some cursor.
+func (l Label) Redefined() []SetID {
+	if l.OnlyUntracked {
+		return nil
+	}
+	return l.Read
 }
 
 // labelHead is the length of what comes before Read in a body.
@@ -54,6 +65,9 @@ func (l Label) Object() Object {
 	if l.WasUntracked {
 		body[0] |= labelWasUntracked
 	}
+	if l.OnlyUntracked {
+		body[0] |= labelOnlyUntracked
+	}
 	o.Body = string(appendSetIDs(body, slices.Concat([]SetID{SetID(l.Set), SetID(l.Sent)}, l.Read, l.Former)))
 	return o
 }
@@ -69,6 +83,7 @@ func (o Object) Label() (Label, bool) {
 	ids, endOfRead := setIDsIn(o.Body[2:]), 2+int(o.Body[1])
 	l.NewAlias = o.Body[0]&labelNewAlias != 0
 	l.WasUntracked = o.Body[0]&labelWasUntracked != 0
+	l.OnlyUntracked = o.Body[0]&labelOnlyUntracked != 0
 	l.Set = Groups(ids[0])
 	l.Sent = Groups(ids[1])
 	l.Read = slices.Clip(ids[2:endOfRead])

@@ -9,7 +9,7 @@ import (
 
 // deletedGroups has the last rules of the groups that have been deleted, as a backup may have wider ones.
 type deletedGroups struct {
-	// The oldest is first. None has a seq, nor its name, which a backup may have for a later group.
+	// The oldest is first. None has a seq.
 	objects []route.Object
 	bytes   int
 }
@@ -21,22 +21,34 @@ func (d *deletedGroups) note(last route.Object) {
 	if last.Kind != route.KindGroup {
 		return
 	}
-	group, _ := last.GroupSet()
-	o := route.NewGroup(group.Tenant, group.ID, slices.Collect(group.Rules())).Object()
-	d.objects = append(d.objects, o)
-	d.bytes += bytesPerGroup + len(o.Body)
+	last.Seq = 0
+	d.objects = append(d.objects, last)
+	d.bytes += bytesPerGroup + len(last.Body)
 	for d.bytes > mostDeletedBytes {
 		d.bytes -= bytesPerGroup + len(d.objects[0].Body)
 		d.objects = d.objects[1:]
 	}
 }
 
-// lastSets returns, by id, the sets that exist and the deleted groups that are remembered.
+// lastSets returns, by id, the sets that exist and the deleted groups that are remembered. Only the last group of each name has that name.
 func (r *RIB) lastSets() map[uint64]route.Object {
-	sets := make(map[uint64]route.Object, len(r.deleted.objects)+len(r.groupSets))
-	for _, o := range r.deleted.objects {
+	type name struct {
+		tenant route.TenantID
+		digest route.NameDigest
+	}
+	sets, taken := make(map[uint64]route.Object, len(r.groupSets)), map[name]bool{}
+	for _, o := range slices.Backward(slices.AppendSeq(slices.Clone(r.deleted.objects), maps.Values(r.groupSets))) {
+		if _, isReused := sets[o.ID]; isReused {
+			continue
+		}
+		if group, _ := o.GroupSet(); o.Kind == route.KindGroup && group.Name() != 0 {
+			own := name{group.Tenant, group.Name()}
+			if taken[own] {
+				o.Body = route.NewGroup(0, 0, nil).Body + group.EncodedRules()
+			}
+			taken[own] = true
+		}
 		sets[o.ID] = o
 	}
-	maps.Copy(sets, r.groupSets)
 	return sets
 }

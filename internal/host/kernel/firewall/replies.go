@@ -25,7 +25,11 @@ func (b builder) describeReply(verdict bpf.Value) {
 		b.If(bpf.Not(b.isLabelled(policy.Untracked)), b.setMayBeReply)
 		b.If(bpf.All(b.isLabelled(policy.Untracked), bpf.Eq(verdict, Reply)), func() { b.Set(verdict, ByRule) })
 	}
-	b.If(bpf.All(b.isUntracked(), b.isLabelled(policy.Tracked)), leaveToReceiver) // to some hosts, the port still has flows
+	b.If(bpf.All(b.isUntracked(), b.isLabelled(policy.Tracked)), func() { // to some hosts, the port still has flows
+		b.askForFirstPacket(int(route.In))
+		mayBeAsked := bpf.Ne(b.askOwnPolicy(int(route.In), &b.q.flow.Remote, unknownSet), Denied)
+		b.If(bpf.Any(mayBeAsked, bpf.Eq(verdict, ByRule)), leaveToReceiver)
+	})
 	b.If(bpf.All(b.is(hasFlow), bpf.Not(b.is(isError)), b.isAgainstOpener(route.Out)), func() {
 		b.If(bpf.Eq(verdict, Unsettled), leaveToReceiver)
 		b.If(bpf.Eq(verdict, ByRule), func() { b.Set(verdict, Reply) })
