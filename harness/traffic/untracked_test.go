@@ -24,6 +24,11 @@ func TestAnUntrackedVMInItsFirstGroupAnswersOnlyByItsRulesOut(t *testing.T) {
 	}
 	w.within(convergence, "the VM no longer answered by no rule", func() bool { return !w.pings(desk, upf.Address) })
 	w.within(convergence, "the VM answered by its rule out", func() bool { return w.pings(db, upf.Address) })
+	for range 3 { // one lost ping would have ended the first wait too
+		if w.pings(desk, upf.Address) {
+			t.Fatal("the VM answered by no rule")
+		}
+	}
 }
 
 // Bug 1707. Every state allows the answers, first as replies and then by a rule.
