@@ -25,6 +25,7 @@ That memory, and the seq of each set that exists.
 ## What is left
 
 The port stays closed if the backup is below level 12. Such a cluster may have helpers of the last release, which cannot pass groups on.
+Nor does its list of VMs say which edits the backup has. A group that was widened just before the backup and one widened just after it give the host the same messages, and the second must not be revived.
 
 ## Test
 
