@@ -126,8 +126,8 @@ func TestAnEdgeCanActOnlyForItsPod(t *testing.T) {
 	r.checkReason("an edge that is removed", <-stolen.ended, "knows no edge")
 }
 
-// It is not parallel: with the race detector the flood keeps the reflector's loop busy for over a second, while moves are timed.
 func TestABadTrunkEndsAndHarmsNobodyElse(t *testing.T) {
+	t.Parallel()
 	r := newRig(t)
 	r.setPod(1, 1)
 	const openHost3, selectSame = "\x1c\x0b\x00", "\x00"

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/knownbug"
@@ -80,12 +81,18 @@ func TestARestoreOpensNothingThatWasClosed(t *testing.T) {
 // awaitSavedGroups waits until a reflector has on its disk the groups as of a seq.
 func (s *site) awaitSavedGroups(reflector string, seq route.Seq) {
 	s.Helper()
+	deadline := time.Now().Add(3 * time.Second)
 	s.eventually("the reflector has saved the groups", func() bool {
+		late := time.Now().After(deadline)
 		data, _ := os.ReadFile(filepath.Join(s.dir, reflector+"-data", "groups"))
 		records := wire.NewRecords("groups 1")
 		_, m, _ := records.Next(data)
 		image, ok := m.(*wire.Image)
-		return ok && image.Seq >= seq
+		saved := ok && image.Seq >= seq
+		if late && !saved {
+			s.Fatal("after 3 s the reflector has not saved the groups")
+		}
+		return saved
 	})
 }
 
