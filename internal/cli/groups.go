@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"unicode"
+	"time"
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/internal/input"
@@ -98,10 +99,10 @@ func (c *Cluster) ChangeGroup(ctx context.Context, op api.Op, wait bool) (GroupC
 
 // ChangeGroupsOnly is Change for a set_groups that leaves the VM tracked or untracked, as it is.
 func (c *Cluster) ChangeGroupsOnly(ctx context.Context, op api.Op, wait bool) (Changes, error) {
-	const mostTries = 10
+	giveUp := time.Now().Add(15 * time.Second)
 	// A key stands for the condition too, and a repeat of the command could not know the seq that was read.
 	addsCondition := op.IfMatch == 0 && op.Key == ""
-	for try := 1; ; try++ {
+	for {
 		vm, err := c.VM(ctx, op.Tenant, op.VM)
 		if err != nil && api.StatusOf(err) != http.StatusNotFound { // a repeat gets its answer even if the VM has stopped since
 			return nil, err
@@ -115,7 +116,7 @@ func (c *Cluster) ChangeGroupsOnly(ctx context.Context, op api.Op, wait bool) (C
 			op.Untracked = !op.Untracked
 			return c.Change(ctx, []api.Op{op}, wait)
 		}
-		if api.CodeOf(err) != api.CodeSeqMismatch || !addsCondition || try == mostTries {
+		if api.CodeOf(err) != api.CodeSeqMismatch || !addsCondition || time.Now().After(giveUp) {
 			return changes, err
 		}
 	}

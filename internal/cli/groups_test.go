@@ -14,7 +14,7 @@ import (
 	"github.com/kestrel-mobile/perch/harness/knownbug"
 )
 
-// regroupBesideARival changes a VM's groups, and has somebody else make it untracked just after it is first read.
+// regroupBesideARival changes a VM's groups, and has somebody else make it untracked just after each of its first 24 reads.
 func regroupBesideARival(t *testing.T, key string) error {
 	var mu sync.Mutex
 	vm := api.VM{Tenant: "blue", Name: "upf", Seq: 1}
@@ -23,7 +23,7 @@ func regroupBesideARival(t *testing.T, key string) error {
 		mu.Lock()
 		defer mu.Unlock()
 		json.NewEncoder(w).Encode(vm)
-		vm.Seq, vm.Untracked = 2, true
+		vm.Seq, vm.Untracked = min(vm.Seq+1, 25), true
 	})
 	routes.HandleFunc("PUT /v1/tenants/blue/vms/upf/groups", func(w http.ResponseWriter, r *http.Request) {
 		mu.Lock()

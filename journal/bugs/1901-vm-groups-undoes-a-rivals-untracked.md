@@ -14,7 +14,8 @@ The API's write replaces both the groups and `untracked`. To keep the second, th
 
 ## Fix
 
-The write has the seq that was read as its `If-Match`, and the command begins again if that fails, up to ten times.
+The write has the seq that was read as its `If-Match`, and the command begins again if that fails, for up to 15 s.
+A first form gave up after ten tries, and a tester saw 47 of 120 commands fail with 24 at once on one VM.
 
 That cannot be done under the caller's own key. A key stands for the whole request, its condition too, and a repeat of the command reads a later seq. So the repeat would get 422 `key_reused`, where it is owed its first answer.
 The rest needs an op that leaves `untracked` alone, which the API does not have.
