@@ -33,6 +33,14 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | SCTP to an IPv6 prefix's address timed out once the VMs were in groups, and IPv6 SCTP with an MTU of 9,000 stalled for 3 s | Capture it |
 | | `perch vm move --key K`, repeated after a later move, prints the first answer as if it were the present state | Read the VM, as for bug 1501 |
 | | By a second reader: `TestAGatewayOnAHeadlessHostComesBack` no longer checks both members | Tighten them |
+| | With the race detector at a load average of some 400, a move beside the flood of `TestABadTrunkEndsAndHarmsNobodyElse` took over 3 s in 3 runs of 20. `mostBulk` counts bytes, so 8 million records can queue ahead of other hosts. That is about 0.5 s of processor time | Bound the records of each trunk |
+| | A failed write closes a session before the peer's reason is read, so the log says "broken pipe" | Read once more |
+| | For 1.6 s after a restored server starts, hosts that are long dead are `unknown`, and starts on them get 200. A group that a restore narrows keeps its backup's `seq` | Script them |
+| | By reading: `MarkReturns` reads the state before the barrier. `Watch` sends no `Perch-Known-Roster`. A gateway's clean stop beside a headless member may spend its 4 s on the first prefix | Script them |
+| | By reading: a reflector's stale `groups` file, after going back to 87a1b11d and upgrading again, may bring back bug 1805. An override, or new reflectors, forget deleted groups, and a later restore would not warn | Script them |
+| | At load averages of 110 to 860, writes got 504 for seconds after a control server was replaced, and a host with no fault was refused a move | `checks/record/run.sh 101 --faults mixed --pods 2`, on a quiet machine |
+| | By reading, filters in a shared tc block, and a `clsact` filter on `perch0`, go unnoticed | Script them |
+| | One of 12 moves with a late port lost 9 packets from a third host | Run it again |
 
 ## Tried again, and not seen
 

@@ -1,6 +1,6 @@
 # Bug 1263: hosts stay on slow edges while a large frame trickles in
 
-State: fixed
+State: partly fixed. A host whose own link is briefly slow now catches up late
 
 Found by a tester (core-1).
 
@@ -27,6 +27,14 @@ Two simpler rules made `slow-edges-delay-no-catch-up` late. To try every edge as
 
 We had feared that a pod which fetches whole tables through healthy edges would fall back together. By reading it does not: a reflector gives an edge only 32 MB at a time, or what that has passed on in 300 ms, and a host that waits for its turn gets keepalives.
 
+## What is left
+
+A tester gave three hosts that reach only edges links of 5 Mbit/s for 1.3 s, and then 11. Seven of nine caught up after 3.9 to 6.8 s, the worst at a load average of 134. With 87a1b11d all took 2.6 to 3.0 s.
+When the host must choose, that run is the same to it as one with a narrow edge. The rule stays, since a narrow edge has no bound on its delay, and this costs only the copies that were begun.
+To go on from the byte that it has reached would end it, and the protocol cannot ask for that.
+
+`TestAHostWhoseLinkIsBrieflySlowKeepsItsFrame` is expected to fail, and so is `routing/briefly-slow-host-catches-up`.
+
 ## Test
 
 `TestAHostLeavesEdgesOnWhichALargeFrameTricklesIn` and `TestAHostWaitsForAFrameThatWillComeInTime`.
@@ -43,6 +51,6 @@ These scripts of `checks/routing` ran at load averages of 180 to 290:
 
 ## Cost
 
-A host whose own link needs over 3 s for a frame dials a reflector to no purpose, and begins the frame again. It is late either way, and now by about a second more.
+A host whose own link needs over 3 s for a frame dials a reflector to no purpose, and begins the frame again. If that lasts it is late either way, and now by about a second more.
 If every edge is narrow, a host that has standbys falls back later by the second edge's trial. With no reflector in reach it stays on the last edge that it tries, which may be the narrowest.
 A backlog of many small frames gives no such forecast, so the host falls back only after 3 s.

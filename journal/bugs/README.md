@@ -422,7 +422,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1260](1260-client-hides-a-202.md) | the Go client hides that the wait for a tenant's /64 ran out | fixed |
 | [1261](1261-gaps-in-openapi.md) | the OpenAPI document lacks /v1/ca, and a null if_match | fixed |
 | [1262](1262-console-traces-another-prefix.md) | the console traces another prefix than the one that was chosen | fixed |
-| [1263](1263-large-frame-keeps-a-host-on-slow-edges.md) | hosts stay on slow edges while a large frame trickles in | fixed |
+| [1263](1263-large-frame-keeps-a-host-on-slow-edges.md) | hosts stay on slow edges while a large frame trickles in | partly fixed |
 | [1300](1300-no-bird-after-a-boot.md) | a gateway that is set up from the package has no BIRD after any boot | fixed |
 | [1301](1301-hangup-ends-a-gateway.md) | SIGHUP ends `perch gateway` | fixed |
 | [1302](1302-gateway-overrides-birds-operator.md) | `perch gateway` undoes `birdc disable`, and cancels BIRD's undo timer | fixed |
