@@ -41,6 +41,8 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | At load averages of 110 to 860, writes got 504 for seconds after a control server was replaced, and a host with no fault was refused a move | `checks/record/run.sh 101 --faults mixed --pods 2`, on a quiet machine |
 | | By reading, filters in a shared tc block, and a `clsact` filter on `perch0`, go unnoticed | Script them |
 | | One of 12 moves with a late port lost 9 packets from a third host | Run it again |
+| | By reading: a gateway with another `--prefix` keeps announcing a default gateway's other exits if groups block UDP 7430 between them. A restore may put a gateway back in a prefix whose removal and return it missed. An aborted migration still undoes a `vm move` that was made during the pause | Script them |
+| | `TestAGatewayReadsItsTenantFromASlowAPI` would still pass if `step` went back to a fixed timeout | Have it call `step` |
 
 ## Tried again, and not seen
 

@@ -222,7 +222,12 @@ func TestAGatewayTakesNoPlainVMOfADefaultRouteForAnother(t *testing.T) {
 	b.setPrefix("blue/behind", pool, "firewall")
 	b.two.argv = append(b.two.argv, "--state-dir", t.TempDir(), "--prefix", "partner")
 	b.startService(&b.two)
-	b.within(patience, "the plain VM's prefix was announced", func() bool { return strings.Contains(b.run(b.two.guest, "ip route show table 113"), pool) })
+	announces := func(cidr string) bool { return strings.Contains(b.run(b.two.guest, "ip route show table 113"), cidr) }
+	b.within(patience, "the tenant and the plain VM's prefix were announced", func() bool { return announces(ipv4.cidr) && announces(pool) })
+	time.Sleep(convergence)
+	if !announces(pool) {
+		t.Errorf("%s was withdrawn", pool)
+	}
 }
 
 // Bug 1827.

@@ -323,7 +323,13 @@ func TestOnlyALaterArrivalStartsAVMWhoseStopHasLeftTheHistory(t *testing.T) {
 
 	one.destroy()
 	one.start()
-	w.settlesOn("host-1")
+	knownbug.Expect(t, knownbug.Bug{ID: "1834", Failure: "missing"}, func() error {
+		if w.pass(3); w.places() != "host-1 host-1" {
+			return errors.New("the VMs are on " + w.places())
+		}
+		w.settlesOn("host-1")
+		return nil
+	})
 }
 
 // Bug 1835. The follower of the earlier domain is the quicker, and parks the backup's VM.

@@ -1,6 +1,6 @@
 # Bug 1834: a domain cannot start a VM whose stop has left the history
 
-State: fixed
+State: open
 
 Found by a tester, with a real libvirt.
 
@@ -12,15 +12,15 @@ One of a domain's VMs was stopped, and 132,000 changes followed. After `virsh st
 
 The cluster no longer knew whose port that had been.
 
-## Fix
+## A fix that was undone
 
-A ticket of this epoch proves it, since a port does not pass to another tenant within an epoch.
-The refusal had also kept a held-up arrival from undoing such a stop. So the stop is now given the age of the oldest change in the history, and an earlier arrival gives way.
+f9e6e877 took a ticket of this epoch as proof of whose port it was. A reader found two leaks in that, which were not run:
 
-## What it cost
+- A ticket has its tenant's name, and not its id. So an old guest would join a new tenant that has the name of its deleted one.
+- The history also has the VM's last groups. Without it the VM would come back in those of its domain's metadata, which may be more open.
 
-An arrival that is itself held up for longer than the history lasts gives way, even if it came after the stop.
+Both are worse than the refusal. A cure must remember a stopped port's tenant and groups for longer than the history.
 
 ## Test
 
-`TestOnlyALaterArrivalStartsAVMWhoseStopHasLeftTheHistory` and `libvirt/long-stopped-vm-is-started` fail without the fix.
+`TestOnlyALaterArrivalStartsAVMWhoseStopHasLeftTheHistory` is expected to fail, and so is `libvirt/long-stopped-vm-is-started`.

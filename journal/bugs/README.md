@@ -540,7 +540,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1831](1831-repeated-move-says-converged.md) | a repeated move of a prefix's member says that it has converged | fixed |
 | [1832](1832-new-gateway-knows-none-that-has-ended.md) | a gateway with an empty disk announces the prefix of one that has ended | cannot be fixed |
 | [1833](1833-gateway-stalls-on-a-slow-api.md) | a gateway does nothing while the API is slow | fixed |
-| [1834](1834-long-stopped-vm-is-not-started.md) | a domain cannot start a VM whose stop has left the history | fixed |
+| [1834](1834-long-stopped-vm-is-not-started.md) | a domain cannot start a VM whose stop has left the history | open |
 | [1835](1835-namesakes-park-ends-a-claim.md) | after a restore, a redeployed domain's VM sometimes does not come back | fixed |
 | [1840](1840-second-reset-is-ignored.md) | a resumed leader does not wait for a reflector whose connection was also reset just before the snapshot | fixed |
 | [1841](1841-link-times-out-before-the-new-dial.md) | a resumed leader does not wait for a reflector whose old connection times out early | fixed |

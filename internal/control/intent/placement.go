@@ -56,8 +56,6 @@ func (s *State) PlacementOfStopped(port route.Port, now time.Time) api.Placement
 		}
 	} else if retired, known := s.ports.retired.Get(retiredPort{port: port}); known {
 		p.AgeMillis = retired.at.age(now)
-	} else if port != 0 && s.mayHaveChosen(port) && s.history.len() > 0 { // The stop is older than the history.
-		p.AgeMillis = s.history.at(s.history.first).at.age(now)
 	}
 	return p
 }

@@ -88,8 +88,7 @@ func (s *State) skipNamedPorts() {
 }
 
 // namedPort returns the port that a start of a tenant's VM names, or zero if the name is empty.
-func (s *State) namedPort(t *tenant, op Op) (route.Port, *api.Problem) {
-	name := op.Port
+func (s *State) namedPort(t *tenant, name string) (route.Port, *api.Problem) {
 	if name == "" {
 		return 0, nil
 	}
@@ -111,8 +110,6 @@ func (s *State) namedPort(t *tenant, op Op) (route.Port, *api.Problem) {
 		return port, nil
 	case known:
 		return 0, conflict(api.CodePortTaken, "the port %s was another tenant's, and a host that is behind could still wire it there: %s", name, advice)
-	case s.mayHaveChosen(port) && op.Ticket.Port == port && op.Ticket.Seq.Epoch() == s.Epoch(): // which proves whose it was
-		return port, nil
 	case s.mayHaveChosen(port):
 		return 0, conflict(api.CodePortTaken, "the port %s may have been another tenant's, as none of the last %d changes stopped a VM with it: %s", name, s.historyLimit(), advice)
 	case s.ports.retired.Len() >= mostRetiredPorts:

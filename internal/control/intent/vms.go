@@ -27,7 +27,7 @@ func (s *State) start(t *tenant, op Op) (receipt, *api.Problem) {
 	if problem != nil {
 		return receipt{}, problem
 	}
-	port, problem := s.namedPort(t, op)
+	port, problem := s.namedPort(t, op.Port)
 	if problem != nil {
 		return receipt{}, problem
 	}
