@@ -2,11 +2,13 @@ package store
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/node/pki"
 	"github.com/kestrel-mobile/perch/internal/store/link"
 	"github.com/kestrel-mobile/perch/internal/store/witness"
@@ -61,10 +63,20 @@ func resumeAllButR1(t *testing.T, servers int, waits witnessWaits, beforeSnapsho
 		return !s.IsLeader() || !slices.ContainsFunc(council.witnesses, isOnProbation)
 	})
 
-	// The lost life has a connection of its own.
+	if !c.loseLifeAtR1(leader) { // an election has come between, so no such write can have been confirmed
+		c.kill(c.everyone()...)
+		return resumeAllButR1(t, servers, waits, beforeSnapshot)
+	}
+	return c, leader
+}
+
+// loseLifeAtR1 has r1 note a write over a connection of its own, once the leader's carry nothing. It reports whether r1 took that.
+func (c *cluster) loseLifeAtR1(leader string) bool {
+	s := c.node(leader)
+	n := s.running()
 	ep := must(session.Listen(addressOf("l1")+":0", s.credentials))
 	defer ep.Close()
-	ctx, cancel := context.WithCancel(t.Context())
+	ctx, cancel := context.WithCancel(c.Context())
 	defer cancel()
 	protocols := map[pki.Role]string{pki.Control: Protocol, pki.Reflector: witness.Protocol}
 	r1 := link.NewMesh(ctx, ep, s.dir, protocols, quiet).To(pki.Reflector, s.mesh.Named("r1").Member)
@@ -80,11 +92,7 @@ func resumeAllButR1(t *testing.T, servers int, waits witnessWaits, beforeSnapsho
 		reply, err = witness.Call(ctx, r1, witness.Request{Mark: mark, Proof: witness.Prove(c.authority, mark)})
 		return err == nil
 	})
-	if !led || reply.Mark != mark { // an election has come between, so no such write can have been confirmed
-		c.kill(c.everyone()...)
-		return resumeAllButR1(t, servers, waits, beforeSnapshot)
-	}
-	return c, leader
+	return led && reply.Mark == mark
 }
 
 // expectR1ToStopAWrite calls meanwhile once the other witnesses have had time to confirm the write.
@@ -137,6 +145,23 @@ func TestAResumedLeaderWaitsForAWitnessThatIgnoresItsConnection(t *testing.T) {
 			c.expectR1ToStopAWrite(leader, func() {})
 		})
 	}
+}
+
+// Bug 1844. The write races with the leader's next dial.
+func TestAResumedLeaderAsksAWitnessThatWasOutOfReachAtTheSnapshot(t *testing.T) {
+	t.Parallel()
+	c := newCluster(t, 1, 3)
+	c.cut("c1", "r1")
+	c.awaitOutOfReach("c1", "r1")
+	c.write("c1", "second")
+	c.until("r1 has noted the lost write", func() bool { return c.loseLifeAtR1("c1") })
+	c.heal()
+	knownbug.Expect(t, knownbug.Bug{ID: "1844", Failure: "older history", Sometimes: true}, func() error {
+		if _, err := c.propose("c1", "older"); err == nil {
+			return errors.New("a write was confirmed on the older history")
+		}
+		return nil
+	})
 }
 
 func TestAWitnessWhoseConnectionsKeepDyingStopsNoWrites(t *testing.T) {

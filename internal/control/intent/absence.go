@@ -17,7 +17,7 @@ func (s *State) decideAbsence(next route.Absence) {
 	if next.Number == s.absence.Number+1 {
 		gone := slices.Clone(next.Hosts)
 		gone.RemoveAll(s.absence.Hosts)
-		s.wantSumsFor(gone)
+		s.wantSumsFor(gone, nil)
 		s.absence = next
 		s.pruneFormerMembers()
 	}

@@ -40,6 +40,8 @@ type Command struct {
 
 	// Absence, unless its number is zero, is the leader's next decision on which hosts are absent.
 	Absence route.Absence
+	// Away, if not nil, names the control servers and reflectors that the leader cannot reach: see oldsums.go.
+	Away *[]string
 
 	// Headless has the hosts that the proposer holds to be so, if some op changes a prefix. Unlike Op.HostDown,
 	// it does not depend on the proposer's copy of the prefix, which may be out of date.
@@ -131,6 +133,9 @@ func (s *State) applyCommand(cmd Command) Reply {
 	}
 	s.raise(cmd.Raise, founding)
 	s.decideAbsence(cmd.Absence)
+	if cmd.Away != nil {
+		s.setAwayMembers(*cmd.Away)
+	}
 	keyring := s.keyring
 	switch {
 	case cmd.Rehearsal:

@@ -86,6 +86,9 @@ func (c *coder) command(cmd *Command) {
 	if c.since(level.L12, len(cmd.Down) > 0) {
 		c.hostSet(&cmd.Down)
 	}
+	if c.since(level.L12, cmd.Away != nil) {
+		optional(c, &cmd.Away, (*coder).memberNames)
+	}
 }
 
 func (c *coder) tokenOp(op *TokenOp) {

@@ -10,7 +10,7 @@ import (
 // If all servers and reflectors are resumed from snapshots of their memory, only the sums show that a host's checkpoint
 // is from the lost history. That host may return after the latest sums have passed it. But the resumed servers
 // found it absent soon after the snapshot, so the sums around that step are kept for as long as it stays away.
-// A checkpoint that is beyond those has an anchor from after the snapshot: see [route.Anchor].
+// The same goes for a control server or a reflector. A checkpoint that is beyond those has an anchor from after the snapshot: see [route.Anchor].
 
 const (
 	// rangeSteps is the length of the ranges in which sums are kept. Each begins after a multiple of it.
@@ -19,6 +19,8 @@ const (
 	// missed. It can be after it by the changes that were lost. These are the least numbers of steps that are kept on each side.
 	keptBeforeAbsence = rangeSteps
 	keptAfterAbsence  = 2 * rangeSteps
+	// AwayEvery is after how many steps the leader must say again which members are away. It is well within keptBeforeAbsence.
+	AwayEvery = rangeSteps / 4
 	// mostRanges bounds the sums at 8 MB. Beyond it, the oldest are dropped.
 	mostRanges = 128
 )
@@ -28,16 +30,28 @@ type oldSums struct {
 	wanted  []wantedRange    // oldest first
 	kept    []route.SumRange // for the first of the wanted ranges, in their order: those that have left the latest sums, or are about to
 	anchors []route.StepSum  // see [route.Lineage]
+	away    []string         // see [Command.Away]
 }
 
 type wantedRange struct {
-	after route.Seq
-	hosts route.HostSet
+	after   route.Seq
+	hosts   route.HostSet
+	members []string
 }
 
-// wantSumsFor notes which sums the hosts that have just become absent will need.
-func (s *State) wantSumsFor(hosts route.HostSet) {
-	if s.level < level.L12 || hosts.Len() == 0 {
+// AwayMembers returns the latest [Command.Away].
+func (s *State) AwayMembers() []string { return s.oldSums.away }
+
+func (s *State) isAway(member string) bool { return slices.Contains(s.oldSums.away, member) }
+
+func (s *State) setAwayMembers(away []string) {
+	s.wantSumsFor(nil, slices.DeleteFunc(slices.Clone(away), s.isAway))
+	s.oldSums.away = away
+}
+
+// wantSumsFor notes which sums the hosts and members that have just become absent will need.
+func (s *State) wantSumsFor(hosts route.HostSet, members []string) {
+	if s.level < level.L12 || hosts.Len()+len(members) == 0 {
 		return
 	}
 	wanted := slices.Clone(s.oldSums.wanted)
@@ -51,6 +65,7 @@ func (s *State) wantSumsFor(hosts route.HostSet) {
 		if w.after+rangeSteps > first {
 			wanted[i].hosts = slices.Clone(w.hosts)
 			wanted[i].hosts.AddAll(hosts)
+			wanted[i].members = slices.Concat(w.members, members)
 		}
 	}
 	s.oldSums.wanted = wanted
@@ -70,11 +85,11 @@ func (s *State) keepOldestSums(step route.Seq) {
 	leaving := step - route.KeptSums
 	var next oldSums
 	for i, w := range s.oldSums.wanted {
-		stillWanted := wantedRange{w.after, s.absentOf(w.hosts)}
+		stillWanted := wantedRange{w.after, s.absentOf(w.hosts), s.awayOf(w.members)}
 		switch {
 		case w.after > leaving:
 			next.wanted = append(next.wanted, stillWanted)
-		case w.hosts.Len() == 0:
+		case w.hosts.Len()+len(w.members) == 0:
 			// They had all returned at the last call, so their claims have had time to reach the log.
 		case w.after == leaving:
 			next.wanted = append(next.wanted, stillWanted)
@@ -105,14 +120,27 @@ func (s *State) absentOf(hosts route.HostSet) (absent route.HostSet) {
 	return absent
 }
 
+func (s *State) awayOf(members []string) (away []string) {
+	for _, name := range members {
+		if s.isAway(name) {
+			away = append(away, name)
+		}
+	}
+	return away
+}
+
+func (c *coder) memberNames(names *[]string) { list(c, names, text) }
+
 func (c *coder) oldSums(o *oldSums) {
-	if !c.since(level.L12, len(o.wanted)+len(o.anchors) > 0) {
+	if !c.since(level.L12, len(o.wanted)+len(o.anchors)+len(o.away) > 0) {
 		return
 	}
 	list(c, &o.wanted, func(c *coder, w *wantedRange) {
 		number(c, &w.after)
 		c.hostSet(&w.hosts)
+		c.memberNames(&w.members)
 	})
+	c.memberNames(&o.away)
 	list(c, &o.kept, func(c *coder, r *route.SumRange) {
 		number(c, &r.After)
 		list(c, (*[]uint32)(&r.Sums), number)

@@ -19,20 +19,38 @@ func makeSteps(s *State, steps int) (made []route.Checkpoint) {
 
 // Bug 131.
 func TestTheSumsAroundAHostsAbsenceAreKeptUntilItReturns(t *testing.T) {
+	checkSumsAreKept(t, func(s *State, isAway bool) Command {
+		next := route.Absence{Number: s.absence.Number + 1}
+		if isAway {
+			next.Hosts.Add(1)
+		}
+		return Command{Absence: next}
+	})
+}
+
+// Bug 1843.
+func TestTheSumsAroundAMembersAbsenceAreKeptUntilItReturns(t *testing.T) {
+	checkSumsAreKept(t, func(_ *State, isAway bool) Command {
+		if isAway {
+			return Command{Away: &[]string{"reflector-1"}}
+		}
+		return Command{Away: new([]string)}
+	})
+}
+
+func checkSumsAreKept(t *testing.T, decision func(s *State, isAway bool) Command) {
 	for _, epoch := range []route.Epoch{0, 1} {
 		s := afterOutage(cluster(2, "10.0.0.0/16"), time.Now())
 		raise(s, level.L12)
 		if epoch > 0 {
 			s.BeginEpoch(epoch)
 		}
-		decide := func(hosts route.HostSet) {
-			s.Apply(Command{Absence: route.Absence{Number: s.absence.Number + 1, Hosts: hosts}})
-		}
 		held := makeSteps(s, keptBeforeAbsence)
-		decide(route.HostSet{1 << 1})
+		viaLog(s, decision(s, true))
+		s = copyOf(s)
 		held = append(held, makeSteps(s, keptAfterAbsence)...)
 		later := makeSteps(s, 2*route.KeptSums)
-		decide(nil)
+		viaLog(s, decision(s, false))
 		makeSteps(s, rangeSteps) // its claim may take a while
 
 		own := copyOf(s).Lineage()

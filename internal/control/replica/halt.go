@@ -62,6 +62,7 @@ func (m *Machine) Halt(c route.Checkpoint) []byte {
 		c = own
 		c.Edits++
 	}
+	c.Anchor = route.Anchor{} // the log may be below level 12
 	c.Branch = rand.Uint64() | 1
 	return intent.Command{At: time.Now(), Claim: &c}.Encode()
 }

@@ -155,7 +155,9 @@ func (m *Machine) publish() {
 	}
 	m.tenants.advance(m.state)
 	m.revised.Store(new(m.state.Revision())) // before the checkpoint: see store.Tokens
-	m.latest.Store(new(m.state.Lineage().Checkpoint))
+	own := m.state.Lineage()
+	own.Anchor.Sum = own.AnchorSum(own.Checkpoint) // other servers need no proof
+	m.latest.Store(new(own.Checkpoint))
 	m.knownLevel.Store(uint32(m.state.Level()))
 	m.noteHalt()
 	m.changed.Raise()

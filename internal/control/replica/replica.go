@@ -51,6 +51,7 @@ func (r *Replica) Run(ctx context.Context) {
 	var tasks sync.WaitGroup
 	tasks.Go(func() { wake.Every(ctx, time.Second, func() { r.catchUpOnce(ctx) }) })
 	tasks.Go(func() { wake.Every(ctx, readBeatsEvery, func() { r.AskForBeats(ctx) }) })
+	tasks.Go(func() { r.recordAwayMembers(ctx) })
 	tasks.Wait()
 }
 
