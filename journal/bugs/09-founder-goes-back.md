@@ -49,3 +49,5 @@ To start afresh from a founder's first disk on purpose, set `version` to 0 in th
 ## Second reading
 
 Read only. Nothing was found beyond the false halt that is told of under [bug 5](05-survivor-joins-older-history.md).
+
+A later reader found a second cure that has not been tried. A lone founder that has restarted could ask for an override before it invites. That would leave only snapshots from before its first start, and of its memory.

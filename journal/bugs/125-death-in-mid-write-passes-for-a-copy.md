@@ -42,7 +42,7 @@ no node spoke of a copy or of damage, none of 728 confirmed writes was lost, and
 
 Eight more system calls for each write of `vote`, `committed` or `witness`, and no more syncs. Those files show a time of access five years ahead.
 Where the attribute is needed there are some thirty more calls, and a sync may also wait for the file system's journal; that was not measured.
-The twin adds one `fdatasync` to each write of `committed` or `witness`, beside the cell's own. A disk that is full at this release's first start does without a twin, and tries again every 10 s (`TestACellGetsItsTwinOnceThereIsRoom`); one with no inodes for the traces waits for its next start. Meanwhile `TestADeathInAWriteWithNoTwinIsNoCopy` is expected to fail: with no second file, the two runs above leave the same disk.
+The twin adds one `fdatasync` to each write of `committed` or `witness`, beside the cell's own. A disk that is full at this release's first start does without a twin, and tries again every 10 s (`TestACellGetsItsTwinOnceThereIsRoom`); one with no inodes for the traces waits for its next start. Meanwhile `TestADeathInAWriteWithNoTwinIsNoCopy` is expected to fail: with no inode for a second file, the two runs above leave the same disk. If only the blocks are used up, the traces could be synced until there is a twin. That was not tried.
 
 ## Second reading
 

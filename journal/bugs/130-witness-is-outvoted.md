@@ -34,7 +34,8 @@ A reflector also saves its checkpoint once a second. It used to do so only for a
 
 **What is left cannot be fixed.** In one run R1 is down, or later than that. In another, A and R1 die at the moment of the snapshot, no write is made, and B and R2 are only paused.
 B, C, R2 and R3 have the same memory and get the same packets in both. In the second they are a majority of each kind, and must go on ([P3](P3-nobody-knows.md)). A longer wait only moves the line.
-A, a host, or R1 halts the cluster when it returns. R1 does not if it died within a second or so of the write, and so has only its note. Nor may a note alone halt it. Take two runs in which C and R3 are cut off, and A stays dead.
+An R1 that was out of reach only at the snapshot is not covered: that is [bug 1844](1844-witness-was-down-at-the-snapshot.md).
+A, a host, or R1 halts the cluster when it returns, within the limits of [bug 131](131-all-resumed.md). R1 does not if it died within a second or so of the write, and so has only its note. Nor may a note alone halt it. Take two runs in which C and R3 are cut off, and A stays dead.
 
 1. R1 and R2 note the write, and A confirms it. A and R1 die before R1 has the change. B and R2 are resumed.
 2. R1 alone notes it, and A dies before it has confirmed it. R1 dies. B is resumed, and R2 is only paused.

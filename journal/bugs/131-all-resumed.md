@@ -1,6 +1,6 @@
 # Bug 131: every server and reflector is resumed, and a host that holds a lost write cannot show it
 
-State: partly fixed. Fixed for a host that was there and current at the snapshot. The rest needs storage without a bound
+State: partly fixed. Fixed for a host that was there and current at the snapshot. The rest needs storage without a bound, or more than was thought bearable
 
 Found by a developer, by reading or reasoning.
 
@@ -113,3 +113,5 @@ The servers could instead record how far each host may be fed, before it is. The
 That puts a write to the servers' disks into every host's return, and changes three protocols. The proof has since gained the promise that rules it out.
 
 A second design was to begin a branch whenever hosts are lost, and keep the sums before it. Its second half has been built since. The branch was left out, as every host is sent the whole list of branches, and each long absence would add one.
+
+A fourth reader found the count of bits right, and that all of this spoke only of hosts: [bug 1843](1843-late-reflector-halts-nothing.md). The second attempt shows only that no limit at all is too dear. The 8 MB are a choice.

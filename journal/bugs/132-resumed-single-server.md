@@ -22,14 +22,14 @@ If no reflector notes the entry, a linearizable read now gets 503 (`Store.Vouche
 A backup takes the same barrier, and so does the check of a token for a search, a trace, and a host's routes. At first those passed with no note, so a revoked admin's token could get a backup, with the CA's key.
 An admin on the server's own machine who can read its disk is still shown VMs, in an answer that is not called confirmed ([bug 140](140-revoked-admin-on-the-servers-machine.md)).
 
-**What is left.** With no note, a token whose revocation was lost can still invite or remove a reflector, and read the version, the status, and the lists of hosts, pods and members.
+**What is left.** With no note, a token whose revocation was lost can still invite a reflector, or remove one that is still joining, and read the version, the status, and the lists of hosts, pods and members.
 Those lists need no majority either (D35), and were never promised to be current. For the rest take two runs, with a snapshot of every server's memory at time T.
 
 1. The token is revoked. The reflectors die, and the servers are resumed. The token's holder invites a reflector.
 2. The reflectors die at T, and the servers are only paused. The token's holder invites a reflector.
 
 The servers have the same memory and get the same packets in both. In the second they must invite, or dead reflectors could not be replaced (D21). So they do in the first.
-The same holds for the removal of a dead reflector. It does not for a control server's, so that now needs the note too (`Authenticator.ConfirmVouched`).
+The same holds for the removal of a reflector that is joining; that of one which counts is refused while none runs. It does not hold for a control server's, so that now needs the note too (`Authenticator.ConfirmVouched`).
 The new reflector counts, and so vouches for a backup, only after an override, which takes a login on a server's machine.
 
 Two more cases need no note. Servers that are resumed to a time after an override that did without every reflector, and before any reflector answered, read as they did then (D20): the same two runs show it.
@@ -60,3 +60,5 @@ By reading: with several reflectors the first note was enough, though that one m
 
 Another reader tried the fix for clusters of any size, on real processes. Three runs replaced members under load while leaders, reflectors or all servers were killed: 8,578 reads were answered, and none lacked a confirmed move.
 With the reflectors frozen, slow, failing, emptied or dead, every read got 200 within 0.4 s, and backups worked. Resumed servers cannot be made with real processes here, so that case was only read.
+
+**A later reader found that the proof assumes the documented order of a replacement:** the invitation first, and then the override. If the override came first, a revoked token alone would get no invitation. That changes a released procedure, and has not been tried.

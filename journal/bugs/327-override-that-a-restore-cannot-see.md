@@ -67,3 +67,6 @@ In two of the runs the old ones first confirmed writes, for up to 0.43 s. That i
 Another reader tried the new start on real processes. All 35 scripts with a restore, an override or a rejoined machine in their names passed, once each. After a restore, 34,001 tenants got as many ids, and a second restore's seqs and ids were higher.
 Both restores' tenant ids jumped, to about 0.6 of their epochs, though no reflector had restarted. So the jump is no rare case, and the new start gives order to seqs and host ids alone.
 The proof holds, but only against passing *every* unseen override. To pass two would take two epochs for each restore: that has been done since.
+
+**A later reader found that the proofs cover only this design.** The first needs a client to read the seq of an unseen override. Reads could give the kept seqs, or 503, until a reflector has answered; that has not been tried.
+The second shows only a trade between two risks: from a snapshot before the first override, Perch too begins the same epoch twice.

@@ -39,7 +39,7 @@ Before rounds went by their calls it took 7.4 and 7.9 s with the slow voter, and
 With `-race` at a load average of 150, one election of 12 took 3.1 s. So the 3 s are still marked as failing now and then.
 
 **What is left** is the three syncs in a row. With 1.1 s for each the election took 3.3 s, and `TestAnElectionAmongVerySlowDisksEndsInTime` is expected to fail.
-The library saves a candidate's term before it asks for votes, and a witness may note only what a majority has promised. To overlap the first two would take a fork of the library, and was not tried.
+The library saves a candidate's term before it asks for votes, and a witness may note only what a majority has promised. To overlap the first two was not tried.
 It could not meet the 3 s with such disks either. The first write needs a voter's sync, then a witness's, and then the entry's own, each of which may begin only after the last: 3.3 s. It would help only where syncs take under 1 s.
 
 ## Cost

@@ -53,3 +53,5 @@ The proof holds. But two cases had been put under it, or missed, in which a node
 
 A later reader checked the proof as it now stands. It holds for the nodes. A client that was given the write also knows of it, and is not asked, except by a [lone founder](09-founder-goes-back.md): its word has no proof, so it could halt nothing.
 A host that heard of the write and lost power before it saved it is covered only because no write waits for a host (D3). A reflector that has restarted is no longer an exception, once it has saved its checkpoint.
+
+Another reader found that a sync in the background would cut most of the lag of a host's disk. That would narrow this bug, and has not been tried.

@@ -545,6 +545,8 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1840](1840-second-reset-is-ignored.md) | a resumed leader does not wait for a reflector whose connection was also reset just before the snapshot | fixed |
 | [1841](1841-link-times-out-before-the-new-dial.md) | a resumed leader does not wait for a reflector whose old connection times out early | fixed |
 | [1842](1842-running-server-lacks-the-overrides-waivers.md) | after an override with most reflectors away, a server that kept running stops all writes | fixed |
+| [1843](1843-late-reflector-halts-nothing.md) | a reflector that alone holds a lost write halts nothing, if it returns 131,072 changes later | fixed |
+| [1844](1844-witness-was-down-at-the-snapshot.md) | a resumed leader does not wait for a reflector that was out of its reach at the snapshot | open |
 | [1860](1860-audit-chases-flood-a-host.md) | the audit's chases keep a slow host flooded | fixed |
 | [1900](1900-advertisement-changes-a-tests-mtu.md) | a router advertisement changes a test's MTU, and fails CI | fixed |
 | [1901](1901-vm-groups-undoes-a-rivals-untracked.md) | `perch vm groups` undoes a change of `untracked` that is made at the same moment | partly fixed |

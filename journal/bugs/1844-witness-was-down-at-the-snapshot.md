@@ -1,0 +1,27 @@
+# Bug 1844: a resumed leader does not wait for a reflector that was out of its reach at the snapshot
+
+State: open
+
+Found by the tester of the store's fixes.
+
+## How it showed
+
+`checks/run resumed-server-dials-a-reflector-that-was-down`. The reflector returned in the lost life, and alone knows of its writes. It would answer at once. Until its next dial succeeds, the resumed server confirms writes on the older history. That breaks D16.
+
+## Cause
+
+An [echo](130-witness-is-outvoted.md) goes only to a witness to which there is a connection. Bug 130's proof does not cover this, as a dial would tell its two runs apart. By reading it is the same if an echo was overdue at the snapshot.
+
+## Fix
+
+None yet. We tried to confirm nothing until a dial that began after the entry had failed, or had taken 100 ms. The test then showed no loss, in 3 runs of 3.
+But while one reflector of three was cut off, the median write in the store's tests took 0.20 to 0.22 s in place of 3 ms, and a read 0.18 to 0.20 s. A read gives the witnesses 0.2 s at a time.
+The attempt has not failed. It is left out only because it has not been run against the fault scenarios at the peak rate, which is the next step.
+
+## Test
+
+`TestAResumedLeaderAsksAWitnessThatWasOutOfReachAtTheSnapshot` is expected to fail, and did in 20 runs of 20.
+
+## Cost
+
+None.
