@@ -43,6 +43,15 @@ func TestAResumedLeaderWaitsForAWitnessThatIsLate(t *testing.T) {
 // longWaits are never over, so no crowded machine makes a witness pass for silent.
 var longWaits = witnessWaits{veto: time.Hour, echo: time.Hour, freshDial: time.Hour, probation: time.Hour}
 
+// The tests that set longWaits do not hold these, which docs/limits.md states.
+func TestAServerGivesAWitnessTheDocumentedTime(t *testing.T) {
+	t.Parallel()
+	want := witnessWaits{veto: 50 * time.Millisecond, echo: 50 * time.Millisecond, freshDial: 100 * time.Millisecond, probation: time.Second}
+	if got := newCluster(t, 1, 1).node("c1").running().notary.waits; got != want {
+		t.Errorf("it waits for %+v, and not %+v", got, want)
+	}
+}
+
 // resumeAllButR1 returns a cluster in which only r1 knows of a lost write. The others have kept their connections.
 // The leader's to r1 carries nothing any more. beforeSnapshot is the last thing that happened in the life that is kept.
 func resumeAllButR1(t *testing.T, servers int, waits witnessWaits, beforeSnapshot func(c *cluster, leader string)) (*cluster, string) {

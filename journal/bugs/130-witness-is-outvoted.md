@@ -1,6 +1,6 @@
 # Bug 130: one server and one reflector are resumed, and a confirmed write is lost although another reflector says so
 
-State: partly fixed. Fixed while the reflector that knows answers in time. If it is silent it cannot be
+State: partly fixed. Fixed while the reflector that knows was in reach at the snapshot, and answers in time. If it is silent it cannot be
 
 Found by a second reader of the fix of bug 2.
 

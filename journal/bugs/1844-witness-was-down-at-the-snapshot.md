@@ -2,7 +2,7 @@
 
 State: open
 
-Found by the tester of the store's fixes.
+Found by the tester of the store's fixes. 87a1b11d has it too.
 
 ## How it showed
 
