@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -189,4 +190,21 @@ func TestTheSuccessorOfAVMThatOnlyBecameUntrackedSendsItsOwnSet(t *testing.T) {
 	if l := s.labelOf(v.Key); l.Sent != l.Set {
 		t.Errorf("the label is %+v", l)
 	}
+}
+
+// A host that is behind takes whatever VM is at that address to be untracked.
+func TestATrackedVMAvoidsTheAddressOfOneThatBecameUntracked(t *testing.T) {
+	s := withVMs(1)
+	raise(s, level.L12)
+	untrack := putFirstIn("a")
+	untrack.Untracked = true
+	mustDo(t, s, vmOp(api.Stop, 1, ""), setGroup("a"), inGroups(start(1, 1), "a"), untrack)
+	first, _ := s.findVM(s.tenants["blue"], "vm-1")
+	mustDo(t, s, vmOp(api.Stop, 1, ""), inGroups(start(2, 1), "a"))
+	knownbug.Expect(t, knownbug.Bug{ID: "1907", Failure: "both have"}, func() error {
+		if next, _ := s.findVM(s.tenants["blue"], "vm-2"); next.Key == first.Key {
+			return fmt.Errorf("both have %v", next.Key)
+		}
+		return nil
+	})
 }

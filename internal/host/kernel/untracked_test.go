@@ -1,0 +1,88 @@
+package kernel
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/kestrel-mobile/perch/harness/knownbug"
+	"github.com/kestrel-mobile/perch/internal/host/mirror"
+	"github.com/kestrel-mobile/perch/internal/protocol/policy"
+	"github.com/kestrel-mobile/perch/internal/protocol/route"
+)
+
+// isKnownToFareOtherwise expects a bug to keep a packet from faring as it should.
+func (s *securedSite) isKnownToFareOtherwise(bug string, shouldArrive bool, from, to *member, m message) {
+	knownbug.Expect(s.t, knownbug.Bug{ID: bug, Failure: "arrived is"}, func() error {
+		if arrived := s.arrives(from, to, m.whole(s.payload())); arrived != shouldArrive {
+			return fmt.Errorf("arrived is %v", arrived)
+		}
+		return nil
+	})
+}
+
+// talkAcross has the server change, while the client's host stays behind.
+func talkAcross(t *testing.T, from, to stance) talk {
+	s := newSecuredSite(t, 2)
+	client, server := s.add(theClient), s.add(theServer)
+	cells := []cell{{older: {theServer: from}, newer: {theServer: to}}}
+	s.give(theClient, older, cells)
+	s.give(theServer, newer, cells)
+	return talk{s, client, server, message{from: client.at(4, 1), to: server.at(4, 1), protocol: policy.UDP}}
+}
+
+func TestAVMThatBecomesUntrackedGetsNoRepliesByARuleThatWasNarrowed(t *testing.T) {
+	t.Parallel()
+	c := talkAcross(t, stance{route.GroupsOf(2, false), anyPeer, otherGroup}, stance{route.GroupsOf(2, true), otherGroup, otherGroup})
+	c.asks(false, "from outside the group")
+	c.s.isKnownToFareOtherwise("1905", false, c.server, c.client, c.request.reversed())
+}
+
+func TestAnUntrackedServersLateAnswerRevivesNoFlow(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	all := []route.Rule{{Direction: route.In}, allOut}
+	s.rules = modelRules{1: {{Direction: route.In}, {Direction: route.Out, Group: 2}}, 2: all, 3: all}
+	client, server := s.add(0, 1), s.add(1)
+	server.untracked = true
+	s.putIn(server, 2)
+	c := talk{s, client, server, message{from: client.at(4, 5000), to: server.at(4, 53), protocol: policy.UDP}}
+	c.asks(true, "to the group")
+	s.putIn(server, 3)
+	c.asks(false, "to another group")
+	c.answers(true, "by both ends' rules")
+	s.isKnownToFareOtherwise("1906", false, client, server, c.request)
+}
+
+func TestAServerWhoseOwnDatagramWasDroppedCanAnswerAfterAnEdit(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	s.rules = modelRules{1: {{Direction: route.In, Group: 2}, {Direction: route.Out, Group: 3}}, 2: {{Direction: route.In}, allOut}, 3: {}}
+	server, client := s.add(0, 1), s.add(1)
+	client.untracked = true
+	s.putIn(client, 2)
+	c := talk{s, client, server, message{from: client.at(4, 8805), to: server.at(4, 8805), protocol: policy.UDP}}
+	c.answers(false, "unasked")
+	s.rules[1] = append(s.rules[1], allow(route.In, policy.TCP, 22))
+	s.enforce()
+	c.asks(true, "by both ends' rules")
+	s.isKnownToFareOtherwise("1908", true, server, client, c.request.reversed())
+}
+
+func TestAVMThatBecomesUntrackedStillSendsErrorsToAHostThatIsBehind(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	s.rules = modelRules{1: {{Direction: route.In}}}
+	server, client := s.add(0, 1), s.add(1)
+	tenant, untracked := route.Tenant{ID: blue, CIDR: securedNetworks[0]}, route.GroupsOf(s.groupsOf(server).Set(), true)
+	key, _ := tenant.Key(server.Addr)
+	label := route.Label{Key: key, Set: untracked, Sent: s.groupsOf(server), Read: []route.SetID{untracked.Set()}}
+	sets := mirror.GroupSets{
+		0:               {Policy: policy.Policy{Relabellings: mirror.RelabellingsOf(tenant, []route.Label{label}, nil)}},
+		untracked.Set(): {Policy: policy.Policy{Rules: []route.Rule{{Direction: route.In}, allOut}, Networks: securedNetworks}},
+	}
+	server.host.apply(mirror.Step{Op: mirror.SetGroupSets, Tenant: blue, GroupSets: &sets}, mirror.Step{Op: mirror.Regroup, Wiring: server.Wiring, Groups: untracked})
+	c := talk{s, client, server, message{from: client.at(4, 5000), to: server.at(4, 53), protocol: policy.UDP}}
+	c.asks(true, "by both states")
+	c.answers(true, "by both states")
+	s.isKnownToFareOtherwise("1909", true, server, client, message{from: server.at(4, 0), to: client.at(4, 0), protocol: icmpOf(client.Addr), quotes: &c.request})
+}
