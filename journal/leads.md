@@ -44,6 +44,8 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | By reading: a gateway with another `--prefix` keeps announcing a default gateway's other exits if groups block UDP 7430 between them. A restore may put a gateway back in a prefix whose removal and return it missed. An aborted migration still undoes a `vm move` that was made during the pause | Script them |
 | | `TestAGatewayReadsItsTenantFromASlowAPI` would still pass if `step` went back to a fixed timeout | Have it call `step` |
 | 971 | `groups-hold-under-faults` with seed 68945 lost 1,566 allowed packets once at 8f3af2f0, just as the simulator, the tests of traffic and many labs began beside it. None passed against the rules. The next 14 runs of that seed passed | Run it under such load: a failed run now prints its history |
+| | By a second reader of `twostates_test.go`: its three skips name no bug, and leave out checks of leaks too. It never changes tracking within one set, or sends unasked on a fresh flow. `isBug1800` also covers tracked clients | Extend the table before bugs 1905 to 1909 are mended |
+| | A host with no agent once passed ICMP errors that both states forbid, to a client that had just become tracked. Errors were dropped where one state allows them as related and the other by a rule | Add errors to that table |
 
 ## Tried again, and not seen
 

@@ -251,7 +251,9 @@ func (m miss) isBug1800() bool {
 func (m miss) isBug1808() bool {
 	client, server := m.cell[m.behind][theClient], m.cell[1-m.behind][theServer]
 	isTakenOver := server.groups.Untracked() && server.out == peersGroup && !client.groups.Untracked() && client.allows(client.in, m.cell[m.behind][theServer])
-	return isTakenOver && (m.packet == finalRequest && m.arrived || m.packet == finalAnswer && !m.arrived)
+	final := m.cell[newer]
+	isLetIn := final[theServer].allows(final[theServer].in, final[theClient])
+	return isTakenOver && (m.packet == finalRequest && m.arrived && isLetIn || m.packet == finalAnswer && !m.arrived)
 }
 
 // Bugs 1706, 1707 and 1801.
