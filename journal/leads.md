@@ -46,6 +46,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | 971 | `groups-hold-under-faults` with seed 68945 lost 1,566 allowed packets once at 8f3af2f0, just as the simulator, the tests of traffic and many labs began beside it. None passed against the rules. The next 14 runs of that seed passed | Run it under such load: a failed run now prints its history |
 | | By a second reader of `twostates_test.go`: its three skips name no bug, and leave out checks of leaks too. It never changes tracking within one set, or sends unasked on a fresh flow. `isBug1800` also covers tracked clients | Extend the table before bugs 1905 to 1909 are mended |
 | | A host with no agent once passed ICMP errors that both states forbid, to a client that had just become tracked. Errors were dropped where one state allows them as related and the other by a rule | Add errors to that table |
+| | A gateway that went back to 87a1b11d with no boot kept its routes that throw and their rules, so a prefix that was deleted then stayed cut off. Once, no IPv6 flow came in just after nested prefixes were set | Script them |
 
 ## Tried again, and not seen
 

@@ -36,6 +36,15 @@ func holesIn(inwards []inward, prefixes []api.Prefix) (holes []netip.Prefix) {
 	return holes
 }
 
+// leadsToPlainVM reports whether a prefix's packets go to a VM that is no gateway. A hole would cut that one off from the routers.
+func (t tenant) leadsToPlainVM(p api.Prefix) bool {
+	serving := p.Via
+	if len(serving) == 0 {
+		serving = p.Standby
+	}
+	return slices.ContainsFunc(serving, func(vm string) bool { return !t.isGateway(vm) && !t.Gateways[vm].IsValid() })
+}
+
 // holes are those that Linux has, in one family.
 type holes struct {
 	routes   table

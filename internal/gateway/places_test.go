@@ -27,6 +27,7 @@ type site struct {
 
 	mu         sync.Mutex
 	prefixes   map[string]api.Prefix
+	more       []api.Prefix // which never change
 	seq        uint64
 	vmSeq      uint64
 	delay      time.Duration // of each answer
@@ -65,7 +66,7 @@ func (s *site) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case name == "blue":
 		answer = api.Tenant{CIDR: netip.MustParsePrefix("10.0.0.0/16")}
 	case name == "prefixes":
-		answer = map[string]any{"items": []api.Prefix{s.prefixes["default"], s.prefixes["partner"]}}
+		answer = map[string]any{"items": append([]api.Prefix{s.prefixes["default"], s.prefixes["partner"]}, s.more...)}
 	case r.Method == http.MethodGet:
 		answer = api.VM{Address: siteAddrs[name], Seq: s.vmSeq}
 	case r.Header.Get("If-Match") != fmt.Sprintf(`"%d"`, s.prefixes[name].Seq):
@@ -384,4 +385,30 @@ func TestAGatewayReadsItsTenantFromASlowAPI(t *testing.T) {
 		cancel()
 	}
 	s.must(err)
+}
+
+// Bug 1827.
+func TestAPlainVMsPrefixGetsNoHoleForItsStandbyGateway(t *testing.T) {
+	s := newSite(t)
+	s.more = []api.Prefix{{Name: "pools", CIDR: netip.MustParsePrefix("192.0.0.0/16"), Via: []string{"upf"}}}
+	for via, want := range map[string]int{"upf": 0, "two": 1} {
+		s.setStandby("partner", via, "one")
+		one := s.boot("one")
+		if s.must(one.read(t.Context())); len(one.tenant.Holes) != want {
+			t.Errorf("via %s, the holes are %v", via, one.tenant.Holes)
+		}
+	}
+}
+
+func TestAGatewayGoesBackAfterItsCompanionWasStoppedAndStarted(t *testing.T) {
+	s := newSite(t)
+	s.step(s.step(s.boot("one"), member), out)
+	s.set("partner") // as the stop does
+	one := s.step(s.step(s.boot("one"), member), member)
+	knownbug.Expect(t, knownbug.Bug{ID: "1828", Failure: "stays out"}, func() error {
+		if _, has := one.tenant.Places["partner"]; !has {
+			return fmt.Errorf("%s stays out", one.VM)
+		}
+		return nil
+	})
 }

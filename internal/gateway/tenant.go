@@ -102,7 +102,7 @@ func (g *gateway) read(ctx context.Context) error {
 			}
 		}
 	}
-	t.Holes = holesIn(t.Inward, prefixes)
+	t.Holes = holesIn(t.Inward, slices.DeleteFunc(prefixes, t.leadsToPlainVM))
 	g.know(t)
 	return nil
 }

@@ -267,6 +267,9 @@ func (f *follower) describe() (d Domain, attachments map[string]attachment, s do
 		return d, nil, s, err
 	}
 	if d, err = ParseDomain(text); err != nil {
+		f.hints.Lock()
+		defer f.hints.Unlock()
+		f.hints.unwatched = false // this can last, and must not cast doubt on other domains' arrivals
 		return d, nil, s, err
 	}
 	f.warnOfMetadata(d)

@@ -348,3 +348,14 @@ func TestALostVMComesBackThoughItsHostHasJustParkedItsNamesake(t *testing.T) {
 	}
 	w.settlesOn("host-1")
 }
+
+// Bug 1822.
+func TestADomainWithFlawedMetadataCountsAsWatched(t *testing.T) {
+	w, one, _, _ := newWorld(t)
+	one.stopService()
+	w.vms[0].Tenant = ""
+	one.startService()
+	if err := one.follower.observe(); err == nil || one.follower.hints.unwatched {
+		t.Errorf("unwatched is %v, after the error %v", one.follower.hints.unwatched, err)
+	}
+}

@@ -14,7 +14,7 @@ Each second the service saves until when it has watched. That did not wait for a
 
 ## Fix
 
-It waits for both.
+It waits for both, but not for a domain whose metadata cannot be read. A tester showed that one such domain then left another's guest parked (`TestADomainWithFlawedMetadataCountsAsWatched`, `libvirt/flawed-domain-cuts-off-no-other`).
 
 ## What it cost
 

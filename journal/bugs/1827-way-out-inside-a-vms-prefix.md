@@ -17,6 +17,8 @@ A gateway's route for the shorter prefix beat its router's default route, so it 
 The longer prefix gets a route that throws, and a rule by which packets from the tenant use the routers' routes.
 To split the shorter route around it was not built. The router has that whole prefix from the gateways, so its own packets for the hole would circle.
 
+A prefix whose packets go to a plain VM gets none, even if it names a gateway too. The first form of the fix gave it one, and a tester saw 0 of 40 flows reach that VM.
+
 ## What it cost
 
 One routing rule for each such prefix. Linux tries those in turn, for the packets of such prefixes.
@@ -24,3 +26,4 @@ One routing rule for each such prefix. Linux tries those in turn, for the packet
 ## Test
 
 `TestAWayOutInsideAVMsPrefixLeadsOut` and `gateway/exit-inside-an-inward-prefix` fail without the fix.
+`TestAPlainVMsPrefixGetsNoHoleForItsStandbyGateway` and `gateway/inward-prefix-with-a-gateway-standby` fail with its first form.

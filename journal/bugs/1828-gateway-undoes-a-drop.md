@@ -1,6 +1,6 @@
 # Bug 1828: a returning gateway undoes a `--drop`, and stays out of a second prefix after a restore
 
-State: fixed
+State: partly fixed. The fix can keep a gateway out wrongly
 
 Found by a tester, with a real BIRD.
 
@@ -19,8 +19,10 @@ A gateway remembers another VM of the prefix, and stays out of an empty one whil
 
 ## What it cost
 
-It stays out if that VM was stopped and started again while the gateway had no API. It opens a prefix that was shut if that VM was also stopped before the gateway had seen the drop.
+It stays out if that VM was stopped and started again while the gateway had no API, or did not run. A tester saw 0 of 40 flows go out then, where 87a1b11d passes all. The fix stays, as to undo a confirmed drop is worse. To tell the two apart, a gateway must know when that VM started.
+It opens a prefix that was shut if that VM was also stopped before the gateway had seen the drop.
 
 ## Test
 
 Three cases of `TestAGatewayGoesBackOnlyWhereAGatewayTookItOut` fail without the fix, and so does `gateway/gateway-returns-to-a-second-prefix`, also with `CASE=restore`.
+`TestAGatewayGoesBackAfterItsCompanionWasStoppedAndStarted` is expected to fail, and so is `gateway/gateway-returns-after-its-companions-restart`.
