@@ -51,6 +51,8 @@ So `make race` now runs the scripts by themselves. Servers that lack processors 
 
 `43d5f528` **failed** after 44 minutes, in one test, by the first fix of [bug 1904](bugs/1904-move-to-the-senders-host-loses-packets.md). Every scenario passed.
 
+`6167ccd7` passed in 2,615 s, with a few small labs beside it.
+
 ## The pieces of CI on 8 crowded cores
 
 The code was that of `6b15de6` with the fixes of bugs 200 and 201, and for the later runs that of `602d786`. Tests and two labs ran at once, on cores that CI would give to one lab. The two checks at 4,000 hosts were not run.
