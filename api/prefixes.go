@@ -32,6 +32,8 @@ type Prefix struct {
 	Parked   []string `json:"parked,omitempty" doc:"Only in a read: those of its VMs that are passed over because they are parked. The seq does not cover this."`
 	HostDown []string `json:"host_down,omitempty" doc:"Likewise, those whose hosts are down."`
 
+	EmptiedBy string `json:"emptied_by,omitempty" doc:"Only in a read: the VM whose stop left it with none, until the next put. Below level 12 a server forgets this when it restarts."`
+
 	// NotConverged is set by the client, for 202: the change is saved, but the wait for it ran out.
 	NotConverged bool `json:"-"`
 }

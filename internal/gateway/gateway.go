@@ -164,9 +164,6 @@ func (g *gateway) noteVM(n vmNotice) {
 		delete(g.tenant.Peers, n.name)
 		delete(g.tenant.Foreign, n.name)
 	}
-	if n.stopped {
-		g.forgetCompanion(n.name)
-	}
 	g.stale = g.stale || endsGateway || g.inwardVMs[n.name]
 }
 

@@ -2,8 +2,6 @@ package gateway
 
 import (
 	"cmp"
-	"context"
-	"net/http"
 	"net/netip"
 	"slices"
 
@@ -26,9 +24,6 @@ type place struct {
 	Left bool
 	// Mixed is true if the prefix also had a VM that is no gateway.
 	Mixed bool
-	// Companion is another VM of the last version that had one, until that VM is stopped.
-	// No gateway empties such a prefix. So if it is empty while that VM runs, the operator has shut it.
-	Companion string `json:",omitempty"`
 	// LeftAfter is the last version with the VM before a gateway first took it out, or zero. A restore can bring back a version from such a time.
 	LeftAfter uint64 `json:",omitempty"`
 }
@@ -59,39 +54,6 @@ func (p place) seen(r role, seq uint64) place {
 	return p
 }
 
-// companionOf returns another VM of a prefix, or nothing.
-func companionOf(vm string, p api.Prefix) string {
-	return cmp.Or(vmsOf(with(p, vm, out))...)
-}
-
-// readCompanion returns that of this VM's place in a prefix. running has the VMs that this read has found, as thousands of prefixes may share one.
-func (g *gateway) readCompanion(ctx context.Context, p api.Prefix, own place, running map[string]bool) (string, error) {
-	if len(vmsOf(p)) > 0 || own.Companion == "" {
-		return companionOf(g.VM, p), nil
-	}
-	if running[own.Companion] {
-		return own.Companion, nil
-	}
-	_, err := g.readVM(ctx, own.Companion)
-	if api.StatusOf(err) == http.StatusNotFound {
-		g.forgetCompanion(own.Companion)
-		return "", nil
-	}
-	running[own.Companion] = true
-	return own.Companion, err
-}
-
-// forgetCompanion is for a VM that has been stopped, and may have started again by the next read.
-func (g *gateway) forgetCompanion(vm string) {
-	for name, p := range g.tenant.Places {
-		if p.Companion == vm {
-			p.Companion = ""
-			g.tenant.Places[name] = p
-			g.stale = true
-		}
-	}
-}
-
 // isMixed reports whether a prefix names a VM that is no gateway.
 func (t tenant) isMixed(p api.Prefix) bool {
 	return slices.ContainsFunc(vmsOf(p), func(vm string) bool { return !t.Gateways[vm].IsValid() })
@@ -104,7 +66,10 @@ func (t tenant) hasLostItsGateways(p api.Prefix, was place) bool {
 
 // isGivenAway reports whether that is surely the operator's doing, or the operator has shut the prefix. If only standbys are left, the last gateway may have left them behind.
 func (t tenant) isGivenAway(p api.Prefix, was place) bool {
-	return len(p.Via) > 0 && t.hasLostItsGateways(p, was) || len(vmsOf(p)) == 0 && was.Companion != ""
+	if len(vmsOf(p)) == 0 { // no gateway's write empties one
+		return p.EmptiedBy == "" || !was.Mixed && !t.EverGateways[p.EmptiedBy]
+	}
+	return len(p.Via) > 0 && t.hasLostItsGateways(p, was)
 }
 
 // placeIn returns this VM's place. It has none in a prefix that only has the name of an earlier one.
@@ -133,7 +98,7 @@ func (g *gateway) noteWrite(exit api.Prefix, vm string, r role) (undo func()) {
 	} else {
 		removals := g.tenant.Peers[vm].Removals
 		before, had := removals[exit.Name]
-		removals[exit.Name] = removal{Place: place{Prefix: exit.Name, CIDR: exit.CIDR, Seq: exit.Seq, Given: roleIn(exit, vm), Least: r, Mixed: g.tenant.isMixed(exit), Companion: companionOf(vm, exit)}}
+		removals[exit.Name] = removal{Place: place{Prefix: exit.Name, CIDR: exit.CIDR, Seq: exit.Seq, Given: roleIn(exit, vm), Least: r, Mixed: g.tenant.isMixed(exit)}}
 		undo = func() { delete(removals, exit.Name) }
 		if had {
 			undo = func() { removals[exit.Name] = before }
@@ -186,9 +151,6 @@ func (g *gateway) hearRemoval(told place) {
 	after.Least = out
 	after.Left = true
 	after.Mixed = told.Mixed
-	if before.Given == out { // as after the loss of its disk
-		after.Companion = told.Companion
-	}
 	if told.Seq >= g.tenant.Places[told.Prefix].Seq && after != before {
 		g.tenant.Places[told.Prefix] = after
 		g.unsaved = true

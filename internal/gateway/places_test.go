@@ -98,6 +98,16 @@ func (s *site) set(name string, via ...string) {
 	s.write(name, via, nil)
 }
 
+// stopLastVM does to a prefix what the stop of its only VM does.
+func (s *site) stopLastVM(name string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := s.prefixes[name].Via[0]
+	p := s.write(name, nil, nil)
+	p.EmptiedBy = last
+	s.prefixes[name] = p
+}
+
 func (s *site) setStandby(name, via, standby string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -248,10 +258,25 @@ func TestAGatewayGoesBackOnlyWhereAGatewayTookItOut(t *testing.T) {
 		}, nil},
 		"the stop of the other gateway emptied the prefix": {func(s *site, one *gateway) {
 			s.step(one, out)
-			s.set("partner")
+			s.stopLastVM("partner")
 			one.noteVM(vmNotice{name: "two", stopped: true})
 			s.step(one, out)
 		}, []string{"one"}},
+		"the other gateway was stopped and started unseen": {func(s *site, one *gateway) {
+			s.step(one, out)
+			s.stopLastVM("partner")
+		}, []string{"one"}},
+		"the operator emptied the prefix, and then stopped the other gateway": {func(s *site, one *gateway) {
+			s.step(one, out)
+			s.set("partner")
+			one.noteVM(vmNotice{name: "two", stopped: true})
+			s.step(one, out)
+		}, nil},
+		"the operator gave the prefix to another VM, and stopped that": {func(s *site, one *gateway) {
+			s.step(one, out)
+			s.set("partner", "upf")
+			s.stopLastVM("partner")
+		}, nil},
 		"a restore brought back a version that it had left": {func(s *site, one *gateway) {
 			s.step(one, out)
 			restore := s.backUp()
@@ -398,17 +423,4 @@ func TestAPlainVMsPrefixGetsNoHoleForItsStandbyGateway(t *testing.T) {
 			t.Errorf("via %s, the holes are %v", via, one.tenant.Holes)
 		}
 	}
-}
-
-func TestAGatewayGoesBackAfterItsCompanionWasStoppedAndStarted(t *testing.T) {
-	s := newSite(t)
-	s.step(s.step(s.boot("one"), member), out)
-	s.set("partner") // as the stop does
-	one := s.step(s.step(s.boot("one"), member), member)
-	knownbug.Expect(t, knownbug.Bug{ID: "1828", Failure: "stays out"}, func() error {
-		if _, has := one.tenant.Places["partner"]; !has {
-			return fmt.Errorf("%s stays out", one.VM)
-		}
-		return nil
-	})
 }

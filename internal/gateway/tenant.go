@@ -27,6 +27,9 @@ type tenant struct {
 	Parked   bool   // this VM is
 	VMSeq    uint64 // of this VM; a restore changes it
 
+	// EverGateways has each name that has been in Gateways, as a prefix may name one that was stopped as its last VM.
+	EverGateways map[string]bool
+
 	// Foreign has the addresses of the gateways that have another first exit: see foreign.go.
 	Foreign map[string]netip.Addr
 
@@ -80,14 +83,10 @@ func (g *gateway) read(ctx context.Context) error {
 		}
 	}
 	g.inwardVMs = map[string]bool{}
-	running := map[string]bool{}
 	for _, p := range slices.Concat(prefixes[:first], prefixes[first+1:]) {
 		own := g.tenant.placeIn(p.Name, p.CIDR).seen(roleIn(p, g.VM), p.Seq)
 		if !own.Left {
 			own.Mixed = t.isMixed(p)
-		}
-		if own.Companion, err = g.readCompanion(ctx, p, own, running); err != nil {
-			return err
 		}
 		hasPlace := own.Given != out && t.Gateways[g.VM].IsValid() && !t.isGivenAway(p, own)
 		if hasPlace {
@@ -111,6 +110,8 @@ func (g *gateway) readGateways(ctx context.Context, t *tenant) error {
 	names := slices.AppendSeq(append(vmsOf(t.Exits[0]), g.VM), maps.Keys(g.tenant.Gateways))
 	slices.Sort(names)
 	t.Gateways = map[string]netip.Addr{}
+	t.EverGateways = map[string]bool{}
+	maps.Copy(t.EverGateways, g.tenant.EverGateways)
 	for _, name := range slices.Compact(names) {
 		vm, err := g.readVM(ctx, name)
 		if api.StatusOf(err) == http.StatusNotFound {
@@ -119,6 +120,7 @@ func (g *gateway) readGateways(ctx context.Context, t *tenant) error {
 			return err
 		}
 		t.Gateways[name] = pick(g.family, vm.Address, vm.Address6)
+		t.EverGateways[name] = true
 		if name == g.VM {
 			t.Parked = vm.Parked
 			t.VMSeq = vm.Seq

@@ -1,6 +1,6 @@
 # Bug 1828: a returning gateway undoes a `--drop`, and stays out of a second prefix after a restore
 
-State: partly fixed. The fix can keep a gateway out wrongly
+State: fixed
 
 Found by a tester, with a real BIRD.
 
@@ -15,14 +15,20 @@ It took an empty prefix for one whose last VM had stopped. And it took the resto
 
 ## Fix
 
-A gateway remembers another VM of the prefix, and stays out of an empty one while that VM runs. It also remembers since when only gateways have taken it out, and counts a version from that time as their work.
+The servers keep whose stop emptied a prefix, and a read has that as `emptied_by`. A gateway joins an empty prefix only if a stop emptied it: a gateway's, or any VM's if the prefix had plain VMs too.
+It also remembers since when only gateways have taken it out, and counts a version from that time as their work.
+
+A first fix guessed: it stayed out while another VM of the prefix ran. That was wrong once that VM had been stopped and started again, and a tester saw 0 of 40 flows go out, where 87a1b11d passes all.
+It also opened a prefix that was shut, if that VM was stopped next. The history cannot tell the two apart either, as a drop just before a stop looks like a part of it.
 
 ## What it cost
 
-It stays out if that VM was stopped and started again while the gateway had no API, or did not run. A tester saw 0 of 40 flows go out then, where 87a1b11d passes all. The fix stays, as to undo a confirmed drop is worse. To tell the two apart, a gateway must know when that VM started.
-It opens a prefix that was shut if that VM was also stopped before the gateway had seen the drop.
+A name in the snapshot for each empty prefix, from level 12. There a `--drop` of a prefix that a stop has emptied takes a seq.
+
+Level 11 has no room for either. So a server that restarts from a snapshot forgets the name, as all do when the level is raised, and the gateway then stays out.
+And a gateway may take a minute to learn of a `--drop` of a prefix that was empty already.
 
 ## Test
 
-Three cases of `TestAGatewayGoesBackOnlyWhereAGatewayTookItOut` fail without the fix, and so does `gateway/gateway-returns-to-a-second-prefix`, also with `CASE=restore`.
-`TestAGatewayGoesBackAfterItsCompanionWasStoppedAndStarted` is expected to fail, and so is `gateway/gateway-returns-after-its-companions-restart`.
+`TestAGatewayGoesBackOnlyWhereAGatewayTookItOut` and `TestAPrefixTellsWhoseStopEmptiedItUntilTheNextPut` fail without the fix.
+So does `gateway/gateway-returns-to-a-second-prefix`, also with `CASE=restore`. `gateway/gateway-returns-after-its-companions-restart` failed with the first fix.

@@ -534,7 +534,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1825](1825-restarted-agent-sends-to-a-replaced-vm.md) | a restarted agent sends to a stopped VM for 5 s | fixed |
 | [1826](1826-host-with-no-agent-stays-down.md) | a host with no agent stays down after a cut, if the other agents have restarted | fixed |
 | [1827](1827-way-out-inside-a-vms-prefix.md) | a prefix that leads out loses its packets if it lies inside a plain VM's prefix | fixed |
-| [1828](1828-gateway-undoes-a-drop.md) | a returning gateway undoes a `--drop`, and stays out of a second prefix after a restore | partly fixed |
+| [1828](1828-gateway-undoes-a-drop.md) | a returning gateway undoes a `--drop`, and stays out of a second prefix after a restore | fixed |
 | [1829](1829-held-up-arrivals-lose-their-order.md) | held-up arrivals undo an operator's move, or give a VM to the older copy of its domain | fixed |
 | [1830](1830-aborted-migration-undoes-a-park.md) | an aborted migration undoes a park or a stop | fixed |
 | [1831](1831-repeated-move-says-converged.md) | a repeated move of a prefix's member says that it has converged | fixed |

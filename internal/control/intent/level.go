@@ -65,6 +65,9 @@ func (s *State) raise(to level.Level, founding bool) {
 	if from < level.L12 && to >= level.L12 {
 		s.assumeWidened()
 		s.beginLabels()
+		for p := range all(s.prefixes.byID.Clone()) { // from here on the servers must agree
+			s.forgetWhoEmptied(p)
+		}
 		s.hadHostTokens = s.keyring.last(func(t *Token) bool { return t.Role == api.OneHost }) != nil
 	}
 	if !founding {

@@ -21,6 +21,7 @@ const (
 )
 
 // putPrefix changes nothing, and takes no seq, if the prefix has those members already.
+// From level 12, to shut one that a stop has emptied is a change: gateways must hear of it.
 func (s *State) putPrefix(t *tenant, op Op) (receipt, *api.Problem) {
 	cidr := netip.MustParsePrefix(op.CIDR)
 	old, problem := s.prefixAt(t, op.Name, op.IfMatch)
@@ -44,7 +45,8 @@ func (s *State) putPrefix(t *tenant, op Op) (receipt, *api.Problem) {
 		after.memberships -= len(old.via) + len(old.standby)
 	}
 	p.Prefix = earlier.With(keys[:len(via)], keys[len(via):])
-	if p.Prefix == earlier {
+	if p.Prefix == earlier && (old.emptiedBy == "" || s.level < level.L12) {
+		s.forgetWhoEmptied(old)
 		return prefixReceipt(old, old.seq), nil
 	}
 	if problem := cmp.Or(s.checkNewMembers(op), s.checkReturns(op), s.checkMisledHosts(op)); problem != nil {
@@ -139,7 +141,20 @@ func (s *State) leavePrefixes(t *tenant, v vm) {
 		p := &prefix{name: old.name, memberNames: &memberNames{without(old.via), without(old.standby)}}
 		keys := slices.DeleteFunc(slices.Collect(old.VMs()), func(k route.Key) bool { return k == v.Key })
 		p.Prefix = old.With(keys[:len(p.via)], keys[len(p.via):])
+		if len(keys) == 0 {
+			p.emptiedBy = v.name
+		}
 		s.replacePrefix(t, old, p)
+	}
+}
+
+// forgetWhoEmptied clears a prefix's emptiedBy, and takes no seq.
+func (s *State) forgetWhoEmptied(old *prefix) {
+	if old.emptiedBy != "" {
+		p := *old
+		p.emptiedBy = ""
+		s.prefixes.byID.ReplaceOrInsert(&p)
+		s.prefixes.byName.ReplaceOrInsert(&p)
 	}
 }
 
@@ -196,7 +211,7 @@ func prefixSetBy(op api.Op, r receipt) *api.Prefix {
 }
 
 func (p *prefix) document(tenant string) api.Prefix {
-	return api.Prefix{Tenant: tenant, Name: p.name, CIDR: p.CIDR(), Via: append([]string{}, p.via...), Standby: append([]string{}, p.standby...), Seq: uint64(p.seq)}
+	return api.Prefix{Tenant: tenant, Name: p.name, CIDR: p.CIDR(), Via: append([]string{}, p.via...), Standby: append([]string{}, p.standby...), Seq: uint64(p.seq), EmptiedBy: p.emptiedBy}
 }
 
 // Prefix returns a prefix.

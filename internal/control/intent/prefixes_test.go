@@ -288,3 +288,33 @@ func TestAWaitNeedsTheAbsentHostThatAMemberLeftInTwoSteps(t *testing.T) {
 		}
 	}
 }
+
+// Bug 1828.
+func TestAPrefixTellsWhoseStopEmptiedItUntilTheNextPut(t *testing.T) {
+	emptied := func(l level.Level) *State {
+		s := withVMs(2)
+		raise(s, l)
+		do(s, setPrefix("pool", "100.64.0.0/16", "vm-1", "vm-2"))
+		do(s, vmOp(api.Stop, 1, ""))
+		do(s, vmOp(api.Stop, 2, ""))
+		do(s, start(2, 2))
+		return s
+	}
+	restarted := func(s *State) *State { return must(Restore(bytes.NewReader(written(s.Snapshot())))) }
+	for _, s := range []*State{emptied(level.L11), restarted(emptied(level.L12))} {
+		before, _ := s.Prefix("blue", "pool")
+		do(s, setPrefix("pool", "100.64.0.0/16", "", ""))
+		after, _ := s.Prefix("blue", "pool")
+		if before.EmptiedBy != "vm-2" || after.EmptiedBy != "" || (after.Seq > before.Seq) != (s.Level() == level.L12) {
+			t.Errorf("at level %d, a put made %+v of %+v", s.Level(), after, before)
+		}
+	}
+	one, other := emptied(level.L11), restarted(emptied(level.L11))
+	for _, s := range []*State{one, other} {
+		raise(s, level.L12)
+		do(s, setPrefix("pool", "100.64.0.0/16", "", ""))
+	}
+	if one.Seq() != other.Seq() {
+		t.Errorf("a server that restarted at level 11 is at seq %d, and another at %d", other.Seq(), one.Seq())
+	}
+}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/google/btree"
 
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -17,6 +18,9 @@ type prefix struct {
 	seq  route.Seq
 	name string
 	*memberNames
+	// emptiedBy is the VM whose stop left the prefix with none. By that a gateway knows that no operator has shut it.
+	// Below level 12 it is not stored, so servers may disagree on it, and only reads may depend on it.
+	emptiedBy string
 }
 
 // memberNames are in the order of route.Prefix.VMs. The strings are shared with the VMs.
@@ -171,6 +175,9 @@ func (nc *nameCoder) prefix(c *coder, p *prefix) {
 	c.object(&o)
 	text(c, &p.name)
 	nc.members(c, &p.memberNames)
+	if c.version >= level.L12 && len(p.via)+len(p.standby) == 0 {
+		text(c, &p.emptiedBy)
+	}
 	if c.reading {
 		var isPrefix bool
 		p.Prefix, isPrefix = o.Prefix()
