@@ -43,7 +43,6 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | One of 12 moves with a late port lost 9 packets from a third host | Run it again |
 | | By reading: a gateway with another `--prefix` keeps announcing a default gateway's other exits if groups block UDP 7430 between them. A restore may put a gateway back in a prefix whose removal and return it missed. An aborted migration still undoes a `vm move` that was made during the pause | Script them |
 | | `TestAGatewayReadsItsTenantFromASlowAPI` would still pass if `step` went back to a fixed timeout | Have it call `step` |
-| 971 | `groups-hold-under-faults` with seed 68945 lost 1,566 allowed packets once at 8f3af2f0, just as the simulator, the tests of traffic and many labs began beside it. None passed against the rules. The next 14 runs of that seed passed.<br>Seed 15566 passed 578 forbidden packets once, and 224 in one of four more runs, both times beside the tests of `internal/host/kernel`. In the first, changes had not taken effect 13 s later, and their waits ran out. The second fell in 13.5 s for which another process waited for Linux's lock on all devices | Find where the agent waits for that lock, and keep changes of rules and routes from waiting behind it. It needs a bug's file and a test |
 | | By a second reader of `twostates_test.go`: its three skips name no bug, and leave out checks of leaks too. It never changes tracking within one set, or sends unasked on a fresh flow. `isBug1800` also covers tracked clients | Extend the table before bugs 1905 to 1909 are mended |
 | | A host with no agent once passed ICMP errors that both states forbid, to a client that had just become tracked. Errors were dropped where one state allows them as related and the other by a rule | Add errors to that table |
 | | A gateway that went back to 87a1b11d with no boot kept its routes that throw and their rules, so a prefix that was deleted then stayed cut off. Once, no IPv6 flow came in just after nested prefixes were set | Script them |

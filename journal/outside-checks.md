@@ -875,5 +875,5 @@ The scripts ran seven at a time, at load averages of up to 870: 440 passed, and 
 ## Run 33: tenants and groups at 8f3af2f0, at load averages of up to 100
 
 - `changes-of-ports-cross-no-tenants` passed ten runs in a row, each with all four kinds of change.
-- `groups-hold-under-faults` passed seed 71636 and nine fresh ones. It **failed** 68945 and 15566: see lead 971 in [leads.md](leads.md). In another series at that commit, 68945, 71636 and ten others passed.
+- `groups-hold-under-faults` passed seed 71636 and nine fresh ones. It **failed** 68945 and 15566: see [bug 2020](bugs/2020-changes-wait-for-the-lock-on-devices.md). In another series at that commit, 68945, 71636 and ten others passed.
 - Of the 54 scripts of the finds at 87a1b11d, 52 passed. One gateway's script could not set itself up. In `flows-of-a-whole-host-move-with-its-vms`, 995 of 3,000 flows had no reply after 3 s, and all had one after 10 s (bug 1126).

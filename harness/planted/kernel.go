@@ -93,8 +93,8 @@ var kernelBugs = []Bug{
 	},
 	{
 		Name: "claim-before-the-kernel-has-it", Traffic: "TestAChangeThatAKernelRefusesDoesNotConverge",
-		Edits: []Edit{{follower, "s.Checkpoint(), now\n", "s.Checkpoint(), now\n\t\twired := f.mirror.Wired()\n" +
-			"\t\ts.Applied(checkpoint, func(port route.Port) bool { return wired[port] })\n"}},
+		Edits: []Edit{{follower, "now, time.Now()}\n", "now, time.Now()}\n\t\twired := f.mirror.Wired()\n" +
+			"\t\ts.Applied(f.pending.checkpoint, func(port route.Port) bool { return wired[port] })\n"}},
 	},
 	{
 		Name: "nothing-beneath-a-port", Traffic: "TestAnOlderLocationIsNeverUncovered",

@@ -30,6 +30,7 @@ func (w *world) meddle(host string, steps ...mirror.Step) {
 		if _, err := k.Read(); err != nil {
 			return err
 		}
+		k.Prepare(steps)
 		_, err = k.Apply(steps)
 		return err
 	}))

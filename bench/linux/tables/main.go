@@ -97,6 +97,7 @@ func apply(k *kernel.Kernel, steps []mirror.Step) time.Duration {
 	runtime.GC()
 	began := time.Now()
 	for some := range slices.Chunk(steps, part) {
+		k.Prepare(some)
 		refused, err := k.Apply(some)
 		for _, why := range refused {
 			err = errors.Join(err, why)

@@ -33,10 +33,14 @@ const (
 type forwarder interface {
 	Setup() (changed bool, err error)
 	Read() (*mirror.State, error)
+	Prepare([]mirror.Step)
 	Apply([]mirror.Step) (refused map[route.Port]error, err error)
 	NoteVMs(*fib.Table)
 	FollowVMs(wired map[route.Port]bool) error
 	Poll() (drift bool, err error)
+	PollMaps() error
+	Drifted() bool
+	YieldWith(func() (resume func()))
 	FollowPort(route.Port) error
 	ForgetPort(route.Port) error
 	FollowUplinks() error
@@ -57,14 +61,19 @@ type follower struct {
 	wake, stop chan struct{}
 	running    sync.WaitGroup
 
-	// The rest belongs to run.
+	// The rest belongs to run, which lends it to another goroutine while it waits for Linux; see yield.
 	mirror   *mirror.Mirror
 	started  bool                  // the table has caught up, so the kernel may be changed
-	known    bool                  // the mirror is what the kernel has; if not, nothing is planned or claimed
+	known    bool                  // the mirror is what the kernel has; if not, nothing is claimed
 	readAt   time.Time             // when the last reading or repair ended
 	pollFrom time.Time             // no poll begins sooner
 	exposed  bool                  // the last reading said so; see mirror.State
 	refused  map[route.Port]string // what the log has said of ports that are still there
+	current  bool                  // the kernel has had a plan, and all of every plan since, so another may follow even during a repair
+	pending  *plan                 // made, and not yet applied
+	yielded  bool                  // run is waiting, and the other goroutine is at work
+	wokeAt   time.Time             // when run last found work
+	polls    <-chan time.Time
 
 	mu    sync.Mutex
 	state status
@@ -87,6 +96,8 @@ func follow(k forwarder, agent Agent, log *slog.Logger, caughtUp *atomic.Bool) *
 		s.Defer()
 		f.mirror = mirror.New(table)
 	})
+	f.polls = time.Tick(pollEvery)
+	k.YieldWith(f.yield)
 	f.running.Go(f.run)
 	return f
 }
@@ -120,21 +131,20 @@ func (f *follower) record(change func(*status)) {
 
 func (f *follower) run() {
 	events := f.kernel.Events()
-	polls, glances, audits := time.Tick(pollEvery), time.Tick(glanceEvery), time.Tick(auditEvery)
+	glances, audits := time.Tick(glanceEvery), time.Tick(auditEvery)
 	for {
 		var rested <-chan time.Time
 		if f.fail(f.round()); !f.known {
 			rested = time.After(rest - time.Since(f.readAt))
 		}
+		work := func() {}
 		select {
 		case e := <-events:
-			f.note(e)
-		case <-polls:
-			f.poll()
+			work = func() { f.note(e) }
+		case <-f.polls:
+			work = f.poll
 		case <-glances:
-			if f.started {
-				f.fail(f.repair())
-			}
+			work = f.glance
 		case <-audits:
 			f.known = false
 		case <-f.wake:
@@ -142,9 +152,17 @@ func (f *follower) run() {
 		case <-f.stop:
 			return
 		}
+		f.wokeAt = time.Now()
+		work()
 		for len(events) > 0 {
 			f.note(<-events)
 		}
+	}
+}
+
+func (f *follower) glance() {
+	if f.started {
+		f.fail(f.repair())
 	}
 }
 
@@ -221,8 +239,12 @@ func (f *follower) round() error {
 
 func (f *follower) repair() error {
 	defer func() { f.readAt = time.Now() }()
+	known, current := f.known, f.current
+	f.known = false // Setup may yield after it has found something wrong
 	changed, err := f.kernel.Setup()
-	if err != nil || f.known && !changed {
+	failedMeanwhile := current && !f.current
+	f.known = known && !changed && !failedMeanwhile
+	if err != nil || f.known {
 		return err
 	}
 	return f.read()
@@ -250,55 +272,90 @@ func (f *follower) read() error {
 	return nil
 }
 
+// A plan is the steps that bring the kernel up to the table, as that was at one moment.
+type plan struct {
+	steps      []mirror.Step
+	checkpoint speaker.Checkpoint
+	at         time.Duration // by the agent's clock
+	made       time.Time
+}
+
 func (f *follower) apply() error {
-	var steps []mirror.Step
-	var checkpoint speaker.Checkpoint
-	var planned time.Duration
+	f.plan()
+	f.kernel.Prepare(f.pending.steps)
+	if f.pending == nil { // it was applied while Prepare waited
+		return nil
+	}
+	late, err := f.applyPending()
+	f.wireNext(late)
+	return err
+}
+
+func (f *follower) plan() {
 	f.agent.Locked(func(table *fib.Table, s *speaker.Speaker, now time.Duration) {
 		f.mirror.SetLevel(s.Level())
-		steps, checkpoint, planned = f.mirror.Plan(now), s.Checkpoint(), now
-		s.HoldBack(&checkpoint, f.mirror.Enforced())
+		f.pending = &plan{f.mirror.Plan(now), s.Checkpoint(), now, time.Now()}
+		s.HoldBack(&f.pending.checkpoint, f.mirror.Enforced())
 		f.kernel.NoteVMs(table)
 	})
-	began := time.Now()
+}
+
+// applyPending never waits for Linux's lock on devices. It returns the ports for which there was no time.
+func (f *follower) applyPending() (late []route.Port, err error) {
+	p := f.pending
+	f.pending = nil
+	steps := p.steps
 	if len(steps) > 0 {
 		refused, err := f.kernel.Apply(steps)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		f.log.Debug("changed the kernel", "steps", len(steps), "last", steps[len(steps)-1], "took", time.Since(began))
-		f.noteRefused(refused, planned+time.Since(began))
+		f.log.Debug("changed the kernel", "steps", len(steps), "last", steps[len(steps)-1], "took", time.Since(p.made))
+		late = f.noteRefused(refused, p.at+time.Since(p.made))
 	}
+	f.current = true
 	if f.mirror.Unfinished() {
 		f.Follow()
 	}
 	if !f.caughtUp.Swap(true) {
-		f.log.Info("the kernel has the table", "steps", len(steps), "took", time.Since(began))
+		f.log.Info("the kernel has the table", "steps", len(steps), "took", time.Since(p.made))
 	}
 	wired := f.mirror.Wired()
 	if err := f.kernel.FollowVMs(wired); err != nil {
-		return err
+		return nil, err
+	}
+	if f.yielded && (!f.known || f.kernel.Drifted()) { // the plan that follows the repair will report
+		return late, nil
 	}
 	withoutCarrier := f.kernel.PortsWithoutCarrier()
 	f.agent.Locked(func(table *fib.Table, s *speaker.Speaker, _ time.Duration) {
 		s.SetCarriers(carriersOf(withoutCarrier, table.PortMask))
-		s.Applied(checkpoint, func(port route.Port) bool { return wired[port] })
+		s.Applied(p.checkpoint, func(port route.Port) bool { return wired[port] })
 	})
 	f.record(func(s *status) {
 		s.trouble, s.steps = "", s.steps+len(steps)
 		s.tenants, s.routes, s.unwired = f.mirror.Size()
 		s.open = f.mirror.OpenTenants()
 	})
-	return nil
+	return late, nil
 }
 
-// noteRefused logs a port that is refused again and again only once. One for which there was no time goes into the next plan.
-func (f *follower) noteRefused(refused map[route.Port]error, now time.Duration) {
+// wireNext puts ports in the next plan.
+func (f *follower) wireNext(ports []route.Port) {
+	for _, port := range ports {
+		f.mirror.SetPort(port, true)
+		f.Follow()
+	}
+}
+
+// noteRefused logs a port that is refused again and again only once. It returns those for which there was no time,
+// which plans leave out until wireNext.
+func (f *follower) noteRefused(refused map[route.Port]error, now time.Duration) (late []route.Port) {
 	for port, err := range refused {
 		if errors.Is(err, kernel.ErrNoTime) {
 			delete(refused, port)
-			f.mirror.SetPort(port, true)
-			f.Follow()
+			f.mirror.SetPort(port, false)
+			late = append(late, port)
 			continue
 		}
 		if f.mirror.Refused(port, now); f.refused[port] != err.Error() {
@@ -307,6 +364,7 @@ func (f *follower) noteRefused(refused map[route.Port]error, now time.Duration) 
 		}
 	}
 	f.record(func(s *status) { s.errors += len(refused) })
+	return late
 }
 
 // fail takes the outcome of work on the kernel. After an error nothing is claimed
@@ -316,6 +374,7 @@ func (f *follower) fail(err error) {
 		return
 	}
 	f.known = false
+	f.current = false
 	trouble := "the kernel refuses: " + err.Error()
 	if f.status().trouble != trouble {
 		f.log.Error("the kernel is behind the table; trying again", "error", err)

@@ -37,6 +37,36 @@ type fakeKernel struct {
 	unsettled bool // a setting is wrong
 	wiresOne  bool // each Apply has time for only one port
 	drifted   bool // the next Poll says so
+
+	yield       func() (resume func())
+	lockedUntil time.Time           // Linux's lock on devices is held until then
+	unguarded   map[route.Port]bool // the ports that Prepare must take that lock for
+}
+
+func (k *fakeKernel) YieldWith(yield func() func()) { k.yield = yield }
+func (k *fakeKernel) PollMaps() error               { return nil }
+
+func (k *fakeKernel) Drifted() (drifted bool) {
+	k.with(func() { drifted = k.drifted })
+	return drifted
+}
+
+func (k *fakeKernel) awaitDeviceLock() {
+	defer k.yield()()
+	var until time.Time
+	k.with(func() { until = k.lockedUntil })
+	time.Sleep(time.Until(until))
+}
+
+func (k *fakeKernel) Prepare(steps []mirror.Step) {
+	for _, s := range steps {
+		var lacks bool
+		k.with(func() { lacks = s.Op == mirror.Wire && k.unguarded[s.Wiring.Port] })
+		if lacks {
+			k.awaitDeviceLock()
+			k.with(func() { delete(k.unguarded, s.Wiring.Port) })
+		}
+	}
 }
 
 func (k *fakeKernel) with(do func()) {
@@ -53,9 +83,13 @@ func (k *fakeKernel) PortsWithoutCarrier() map[route.Port]bool { return nil }
 func (k *fakeKernel) NoteVMs(*fib.Table)                  {}
 func (k *fakeKernel) FollowVMs(map[route.Port]bool) error { return nil }
 
-func (k *fakeKernel) FollowUplinks() error { return nil }
+func (k *fakeKernel) FollowUplinks() error {
+	k.awaitDeviceLock()
+	return nil
+}
 
 func (k *fakeKernel) FollowPort(p route.Port) error {
+	k.awaitDeviceLock()
 	k.with(func() { k.shut = append(k.shut, p) })
 	return nil
 }
@@ -63,11 +97,13 @@ func (k *fakeKernel) FollowPort(p route.Port) error {
 func (k *fakeKernel) ForgetPort(route.Port) error { return nil }
 
 func (k *fakeKernel) Poll() (drift bool, _ error) {
+	k.awaitDeviceLock()
 	k.with(func() { drift, k.drifted = k.drifted, false })
 	return drift, nil
 }
 
 func (k *fakeKernel) Setup() (changed bool, err error) {
+	k.awaitDeviceLock()
 	k.with(func() { changed, k.unsettled, k.setUp = k.unsettled, false, true })
 	return changed, err
 }
@@ -98,7 +134,7 @@ func (k *fakeKernel) Apply(steps []mirror.Step) (map[route.Port]error, error) {
 		case mirror.SetShare:
 			k.state.Shares[s.Share] = s.Route.Via
 		case mirror.Wire:
-			if k.wiresOne && wired > 0 {
+			if k.wiresOne && wired > 0 || k.unguarded[s.Wiring.Port] {
 				refused[s.Wiring.Port] = kernel.ErrNoTime
 			} else {
 				k.state.Wirings[s.Wiring] = true

@@ -88,6 +88,24 @@ func (s *socket) deviceAt(index int32) (device, error) {
 	return parseDevice(b), nil
 }
 
+// glimpse returns the name and MTU of a device, and whether it is up, or zero if it has gone.
+// It asks by ioctl, since netlink would wait for Linux's lock on devices. It is safe for concurrent use.
+func (s *socket) glimpse(index int32) (d device) {
+	_ = s.call(func(fd int) error { // it fails only after Close
+		var named unix.Ifreq
+		named.SetUint32(uint32(index))
+		if unix.IoctlIfreq(fd, unix.SIOCGIFNAME, &named) != nil {
+			return nil
+		}
+		flags, mtu := named, named
+		if unix.IoctlIfreq(fd, unix.SIOCGIFFLAGS, &flags) == nil && unix.IoctlIfreq(fd, unix.SIOCGIFMTU, &mtu) == nil {
+			d = device{index: index, name: named.Name(), up: flags.Uint16()&unix.IFF_UP != 0, mtu: mtu.Uint32()}
+		}
+		return nil
+	})
+	return d
+}
+
 // devices returns every device, by its index.
 func (s *socket) devices() (map[int32]device, error) {
 	devices, _, err := s.listDevices()

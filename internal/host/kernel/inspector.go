@@ -12,6 +12,7 @@ import (
 
 // lacksInspector reports whether the tunnel exists, and this agent's inspector is not its first program at egress.
 func (k *Kernel) lacksInspector(tunnel int32) bool {
+	defer k.yield()()
 	attached, err := programsAt(ebpf.AttachTCXEgress, tunnel)
 	return err == nil && (len(attached) == 0 || attached[0].ID != k.inspector)
 }
@@ -29,6 +30,7 @@ func (k *Kernel) ensureInspector(tunnel device) error {
 	if k.inspector, err = idOf(inspector); err != nil {
 		return err
 	}
+	defer k.yield()()
 	if err := attachTo(ebpf.AttachTCXEgress, tunnel, inspector, link.Head()); err != nil {
 		return err
 	}

@@ -29,17 +29,18 @@ const ours = 112
 type Config struct {
 	Listen netip.AddrPort // IPv4; the port is the same on every host
 	Logger *slog.Logger
-	// WiringTime, unless zero, is how long one Apply goes on wiring ports. It refuses the rest with ErrNoTime.
+	// WiringTime, unless zero, is how long one Prepare, or one Apply, goes on with ports. Apply refuses the rest with ErrNoTime.
 	WiringTime time.Duration
 
 	pins pins // PinDir unless set
 }
 
 // Kernel programs the network namespace that it was opened in, and must be called from within that.
-// Its methods are for one goroutine, but any may call Counters or receive from Events.
+// Its methods are for one goroutine, but any may call Counters or receive from Events. See also YieldWith.
 type Kernel struct {
 	Config
 	routing *socket
+	lookups *socket // only for the questions that Linux answers without its lock on devices
 	filter  *filter
 	watch   *watch
 	*program
@@ -49,10 +50,13 @@ type Kernel struct {
 
 	// inCharge is set by Setup. Until then nothing is changed, but for ports that appear.
 	inCharge bool
+	// foundDrift says that there is drift that Poll has yet to report.
+	foundDrift bool
 
 	wired     map[route.Port]wiredPort   // as the maps have them
 	guarded   map[route.Port]guardedPort // the ports to which this agent has attached the program
 	postponed map[route.Port]bool        // those that wait their turn; see guardSoon
+	unfit     map[route.Port]error       // why the last Prepare could not guard a port
 	guarding  time.Duration              // spent in guardSoon since the last Poll
 	crowded   map[int32]device           // those on which other tools' programs have yet to be detached; see thinOut
 	// portsUnsure says that the last listing of devices was interrupted, and may have missed a port.
@@ -100,8 +104,12 @@ func connect(cfg Config) (*Kernel, error) {
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("cannot reach nftables (%w): use a kernel with CONFIG_NF_TABLES", err), routing.Close())
 	}
+	lookups, err := dial(unix.NETLINK_ROUTE)
+	if err != nil {
+		return nil, errors.Join(err, routing.Close(), filter.Close())
+	}
 	return &Kernel{
-		Config: cfg, routing: routing, filter: filter, program: new(program),
+		Config: cfg, routing: routing, lookups: lookups, filter: filter, program: new(program), unfit: map[route.Port]error{},
 		wired: map[route.Port]wiredPort{}, guarded: map[route.Port]guardedPort{}, postponed: map[route.Port]bool{}, crowded: map[int32]device{},
 	}, nil
 }
@@ -135,7 +143,7 @@ func (k *Kernel) Close() error {
 	if k.watch != nil {
 		k.watch.stop()
 	}
-	return errors.Join(k.routing.Close(), k.filter.Close(), k.program.close())
+	return errors.Join(k.routing.Close(), k.lookups.Close(), k.filter.Close(), k.program.close())
 }
 
 // Events tells of ports that come and go, and of changes by others to what is ours.
@@ -162,18 +170,58 @@ func (k *Kernel) Setup() (changed bool, err error) {
 
 // Poll is to be called every second, after Setup and Read. It sees to what Linux sends no notice of, and reports whether Setup is due.
 func (k *Kernel) Poll() (drift bool, err error) {
+	err = k.PollMaps() // before any yield, in which it may be called again
 	k.guardPostponed()
 	k.noGuard.Store(!k.filter.guarded())
 	if !k.inCharge {
 		return false, nil
 	}
 	tunnel := k.settings.entries[0].Tunnel
-	drift = k.lacksProgram(tunnel) || k.lacksInspector(tunnel) || k.shutOut(tunnel) || k.pollPorts() || slices.ContainsFunc(k.tables.all(), anyAudited.drifted)
-	return drift, errors.Join(k.pollCrowded(), k.pollMTUs(), k.pollAdvertisements(), k.policies.collect(k.wired))
+	if k.lacksProgram(tunnel) || k.lacksInspector(tunnel) || k.shutOut(tunnel) || k.pollPorts() {
+		k.foundDrift = true
+	}
+	err = errors.Join(err, k.pollCrowded(), k.pollMTUs(), k.pollAdvertisements())
+	drift = k.foundDrift
+	k.foundDrift = false
+	return drift, err
 }
+
+// PollMaps is the part of Poll that audits the maps and frees old rules. It does not take Linux's lock on devices.
+// The next Poll to return reports any drift that it finds.
+func (k *Kernel) PollMaps() error {
+	if !k.inCharge {
+		return nil
+	}
+	k.foundDrift = k.foundDrift || slices.ContainsFunc(k.tables.all(), anyAudited.drifted)
+	return k.policies.collect(k.wired)
+}
+
+// Drifted reports whether Setup is due, though the Event or the Poll that says so may be yet to come.
+func (k *Kernel) Drifted() bool { return k.foundDrift || k.watch.drifted.Load() }
 
 // ErrNoTime says that nothing is wrong with a port, and that the next Apply may wire it.
 var ErrNoTime = errors.New("other ports have taken the time for wiring")
+
+// Prepare must come before Apply, which wires only ports that have the program. It attaches that to the ports which the steps wire.
+func (k *Kernel) Prepare(steps []mirror.Step) {
+	clear(k.unfit)
+	began := time.Now()
+	for _, s := range steps {
+		if s.Op != mirror.Wire {
+			continue
+		}
+		if err := k.prepare(s.Wiring.Port); err != nil {
+			k.unfit[s.Wiring.Port] = err
+		}
+		if k.outOfTime(began) {
+			return
+		}
+	}
+}
+
+func (k *Kernel) outOfTime(began time.Time) bool {
+	return k.WiringTime > 0 && time.Since(began) > k.WiringTime
+}
 
 // Apply does steps in order, and returns once the kernel has them. A port that
 // cannot be wired is named in refused, and holds up nothing. After any other
@@ -204,7 +252,7 @@ func (k *Kernel) applyAlike(steps []mirror.Step, refused map[route.Port]error) (
 	case mirror.Wire:
 		began := time.Now()
 		for i, s := range steps {
-			if i > 0 && k.WiringTime > 0 && time.Since(began) > k.WiringTime {
+			if i > 0 && k.outOfTime(began) {
 				refused[s.Wiring.Port] = ErrNoTime
 			} else if err := k.wire(s.Wiring, s.Groups); err != nil {
 				refused[s.Wiring.Port] = err

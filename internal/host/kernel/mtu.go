@@ -29,15 +29,14 @@ const (
 // mtuTo returns the largest packet of a tenant's that the host's route to a peer takes. deviceMTUs is a cache.
 func (k *Kernel) mtuTo(peer forward.Addr, deviceMTUs map[int32]uint32) uint32 {
 	header := [unix.SizeofRtMsg]byte{0: unix.AF_INET, 1: 32, 2: 32}
-	answer, err := k.routing.get(unix.RTM_GETROUTE, body(header[:], bytesAttr(unix.RTA_DST, peer[:]), addrAttr(unix.RTA_SRC, k.Listen.Addr())))
+	answer, err := k.lookups.get(unix.RTM_GETROUTE, body(header[:], bytesAttr(unix.RTA_DST, peer[:]), addrAttr(unix.RTA_SRC, k.Listen.Addr())))
 	if err != nil {
 		return noLimit
 	}
 	attrs := parse(answer[unix.SizeofRtMsg:])
 	index := int32(attrs.number(unix.RTA_OIF))
 	if deviceMTUs[index] == 0 {
-		d, _ := k.routing.deviceAt(index) // if it has gone, so has the route
-		deviceMTUs[index] = d.mtu
+		deviceMTUs[index] = k.lookups.glimpse(index).mtu // if it has gone, so has the route
 	}
 	mtu := cmp.Or(attrs.nested(unix.RTA_METRICS).number(unix.RTAX_MTU), deviceMTUs[index])
 	if mtu <= tunnelOverhead {

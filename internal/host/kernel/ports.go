@@ -1,6 +1,7 @@
 package kernel
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -42,6 +43,7 @@ const leastPortsPolled = 4
 type guardedPort struct {
 	device int32
 	detour int32 // zero if it has none; see detour.go
+	usable bool
 }
 
 // A wiredPort is an entry of the map of ports.
@@ -139,22 +141,37 @@ func (k *Kernel) guard(p route.Port, d device) (changed bool, err error) {
 	if err != nil && !errors.Is(err, unix.ENODEV) {
 		k.Logger.Warn("a port's tc ingress filters, such as a limit on its rate, are skipped: use a kernel with CONFIG_MACVLAN", "port", d.name, "error", err)
 	}
-	k.guarded[p] = guardedPort{d.index, detour}
+	k.guarded[p] = guardedPort{d.index, detour, d.usable()}
 	return changed || added, k.noteMTU(d)
 }
 
-// wire lets a port send and receive. It costs no packet to wire a port again.
-func (k *Kernel) wire(w mirror.Wiring, groups route.Groups) error {
-	d, err := k.routing.device(w.Port.Name())
+// prepare guards a port that is about to be wired, unless it is guarded.
+func (k *Kernel) prepare(p route.Port) error {
+	if _, ok := k.guardedDevice(p); ok {
+		return nil
+	}
+	d, err := k.routing.device(p.Name())
 	if err != nil {
 		return err
 	} else if !d.usable() {
 		return fmt.Errorf("%v is missing, down, or in a bridge", d)
 	}
-	if k.guarded[w.Port].device != d.index {
-		if _, err := k.guard(w.Port, d); err != nil {
-			return err
-		}
+	_, err = k.guard(p, d)
+	return err
+}
+
+// guardedDevice returns a port's device, if that has the program, was usable when it got it, and is still up under that name.
+func (k *Kernel) guardedDevice(p route.Port) (d device, ok bool) {
+	guarded := k.guarded[p]
+	d = k.lookups.glimpse(guarded.device)
+	return d, guarded.usable && d.up && d.name == p.Name()
+}
+
+// wire lets a port send and receive. It costs no packet to wire a port again.
+func (k *Kernel) wire(w mirror.Wiring, groups route.Groups) error {
+	d, ok := k.guardedDevice(w.Port)
+	if !ok {
+		return cmp.Or(k.unfit[w.Port], ErrNoTime)
 	}
 	if k.BeforeWiring != nil && k.wired[w.Port].Wiring != w {
 		if err := k.BeforeWiring(w); err != nil {
@@ -231,6 +248,14 @@ func (k *Kernel) listPorts() (map[route.Port]device, error) {
 			doubtful = append(doubtful, p)
 		}
 	}
+	for p, guarded := range k.guarded { // Apply may wire one during the questions below
+		if _, wired := k.wired[p]; wired || ports[p].index == guarded.device {
+			continue
+		}
+		if _, there := k.guardedDevice(p); there {
+			doubtful = append(doubtful, p)
+		}
+	}
 	for _, p := range doubtful {
 		if ports[p], err = k.routing.device(p.Name()); err != nil {
 			return nil, err
@@ -252,20 +277,31 @@ func (k *Kernel) readWired() (all []wiredPort, err error) {
 	return all, errors.Join(err, k.locals.load())
 }
 
+// rereadWired is readWired, and reports whether another program had changed an entry, which no Poll would now see.
+func (k *Kernel) rereadWired() (all []wiredPort, changed bool, err error) {
+	believed := maps.Clone(k.wired)
+	all, err = k.readWired()
+	for name, p := range believed {
+		changed = changed || k.wired[name] != p
+	}
+	return all, changed, err
+}
+
 // ensurePorts guards every port, and takes out of the maps what belongs to none.
 func (k *Kernel) ensurePorts() (changed bool, err error) {
-	believed := maps.Clone(k.wired)
-	wired, err := k.readWired()
+	_, changed, err = k.rereadWired() // for listPorts
 	if err != nil {
 		return false, err
-	}
-	for name, p := range believed {
-		changed = changed || k.wired[name] != p // by another program, which no Poll would now see
 	}
 	ports, err := k.listPorts()
 	if err != nil {
 		return false, err
 	}
+	wired, changedSince, err := k.rereadWired() // listPorts has yielded
+	if err != nil {
+		return false, err
+	}
+	changed = changed || changedSince
 	for _, p := range wired {
 		if ports[p.Port].index != p.device {
 			changed = true
@@ -309,7 +345,7 @@ func (k *Kernel) replacePrograms() (changed bool, err error) {
 		}
 	}
 	for _, index := range devices {
-		if !hasAnAgentsProgram(index) {
+		if !k.hasAnAgentsProgram(index) {
 			continue
 		}
 		added, _ := k.attach(device{index: index}) // guard tries again, and reports a failure
@@ -327,7 +363,7 @@ func (k *Kernel) pollPorts() (drift bool) {
 	began, looked := time.Now(), 0
 	for name, p := range k.guarded { // from a random start
 		entry, wired := k.wired[name]
-		if k.lacksProgram(p.device) || k.lacksDetour(p) || k.entryAt(p.device) != entry || wired && k.shutOut(p.device) {
+		if k.entryAt(p.device) != entry || wired && k.shutOut(p.device) || k.lacksProgram(p.device) || k.lacksDetour(p) { // the entry before any yield
 			return true
 		}
 		looked++

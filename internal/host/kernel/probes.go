@@ -189,19 +189,8 @@ func (p *Probes) parseLogged(m syscall.NetlinkMessage) (SeenProbe, bool) {
 	return seen, true
 }
 
-// Device returns the name and the MTU of a device, or zeros if it has gone. It asks by ioctl, since netlink
-// would wait for Linux's lock on all devices, which others can hold for longer than a probe may take.
+// Device returns the name and the MTU of a device, or zeros if it has gone.
 func (p *Probes) Device(index int32) (name string, mtu int) {
-	raw, err := p.conn.SyscallConn()
-	if err != nil {
-		return "", 0
-	}
-	var request unix.Ifreq
-	request.SetUint32(uint32(index))
-	_ = raw.Control(func(fd uintptr) { // it fails only after Close
-		if unix.IoctlIfreq(int(fd), unix.SIOCGIFNAME, &request) == nil && unix.IoctlIfreq(int(fd), unix.SIOCGIFMTU, &request) == nil {
-			name, mtu = request.Name(), int(request.Uint32())
-		}
-	})
-	return name, mtu
+	d := p.log.glimpse(index)
+	return d.name, int(d.mtu)
 }

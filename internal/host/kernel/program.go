@@ -173,10 +173,11 @@ func (p *program) admit(device int32) error {
 }
 
 // shutOut reports whether a device exists, and the program may not send to it.
-func (p *program) shutOut(device int32) bool {
-	if p.maps.Devices.Lookup(device, new(int32)) == nil {
+func (k *Kernel) shutOut(device int32) bool {
+	if k.maps.Devices.Lookup(device, new(int32)) == nil {
 		return false
 	}
+	defer k.yield()()
 	_, err := programsOn(device)
 	return err == nil
 }
@@ -201,12 +202,14 @@ func hasNoLink(p link.AttachedProgram) bool {
 
 // lacksProgram reports whether a device exists, and this agent's program is not its first.
 func (k *Kernel) lacksProgram(device int32) bool {
+	defer k.yield()()
 	attached, err := programsOn(device)
 	return err == nil && (len(attached) == 0 || attached[0].ID != k.id)
 }
 
 // hasAnAgentsProgram also holds for an earlier agent's.
-func hasAnAgentsProgram(device int32) bool {
+func (k *Kernel) hasAnAgentsProgram(device int32) bool {
+	defer k.yield()()
 	attached, _ := programsOn(device) // none if the device has gone
 	return len(attached) > 0 && hasNoLink(attached[0])
 }
@@ -214,6 +217,7 @@ func hasAnAgentsProgram(device int32) bool {
 // attach makes our program a device's first, with no moment in which neither it nor an earlier agent's is there.
 // It reports whether it did more than to replace that.
 func (k *Kernel) attach(d device) (added bool, err error) {
+	defer k.yield()()
 	attached, err := programsOn(d.index)
 	if err != nil || len(attached) > 0 && attached[0].ID == k.id {
 		return false, err
@@ -263,7 +267,10 @@ func (k *Kernel) thinOut(d device) error {
 // pollCrowded goes on with one of the devices that thinOut has not finished.
 func (k *Kernel) pollCrowded() error {
 	for _, d := range k.crowded {
-		return k.thinOut(d)
+		resume := k.yield()
+		err := k.thinOut(d)
+		resume()
+		return err
 	}
 	return nil
 }

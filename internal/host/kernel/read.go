@@ -22,19 +22,18 @@ func (k *Kernel) Read() (*mirror.State, error) {
 }
 
 func (k *Kernel) read() (s *mirror.State, err error) {
-	if err := k.filter.discard(); err != nil {
+	s = mirror.NewState()
+	if err := errors.Join(k.readPorts(s), k.filter.discard()); err != nil { // ports first, as only they yield
 		return nil, err
 	}
-	s = mirror.NewState()
 	if s.Peers, err = k.filter.peers(); err != nil {
 		return nil, err
 	}
-	return s, errors.Join(k.readPeerIDs(s), k.readPorts(s), k.readTables(s), k.readDHCP(s), k.readIPv6(s), k.readPrefixes(s), k.policies.read(s))
+	return s, errors.Join(k.readPeerIDs(s), k.readTables(s), k.readDHCP(s), k.readIPv6(s), k.readPrefixes(s), k.policies.read(s))
 }
 
 func (k *Kernel) readPorts(s *mirror.State) error {
-	wired, err := k.readWired()
-	if err != nil {
+	if _, err := k.readWired(); err != nil { // for listPorts
 		return err
 	}
 	ports, err := k.listPorts()
@@ -44,8 +43,12 @@ func (k *Kernel) readPorts(s *mirror.State) error {
 	guarded := map[route.Port]bool{}
 	for p, d := range ports {
 		s.Ports[p] = d.usable()
-		guarded[p] = k.guarded[p].device == d.index || hasAnAgentsProgram(d.index)
+		guarded[p] = k.guarded[p].device == d.index || k.hasAnAgentsProgram(d.index)
 		s.Exposed = s.Exposed || !guarded[p]
+	}
+	wired, err := k.readWired() // after the last yield
+	if err != nil {
+		return err
 	}
 	for _, p := range wired {
 		there := ports[p.Port].index == p.device

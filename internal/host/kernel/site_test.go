@@ -173,7 +173,11 @@ func (h *host) followPort(p route.Port) {
 }
 
 func (h *host) try(steps ...mirror.Step) (refused map[route.Port]error, err error) {
-	err = h.asAgent(func() (err error) { refused, err = h.kernel.Apply(steps); return err })
+	err = h.asAgent(func() (err error) {
+		h.kernel.Prepare(steps)
+		refused, err = h.kernel.Apply(steps)
+		return err
+	})
 	return refused, err
 }
 

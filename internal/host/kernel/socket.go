@@ -36,6 +36,8 @@ type socket struct {
 	in  []byte
 	// unread says that the last exchange may have left answers, which are not those of the next.
 	unread bool
+	// yield is called around each exchange; see devicelock.go.
+	yield func() (resume func())
 }
 
 func dial(family int) (*socket, error) {
@@ -56,7 +58,7 @@ func adopt(conn *netlink.Conn) (*socket, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &socket{Conn: conn, raw: raw, in: make([]byte, 64<<10)}
+	s := &socket{Conn: conn, raw: raw, in: make([]byte, 64<<10), yield: yieldToNobody}
 	return s, s.call(func(fd int) error {
 		name, err := unix.Getsockname(fd)
 		if err == nil {
@@ -139,6 +141,7 @@ func (s *socket) list(kind uint16, header []byte, each func(body []byte)) (whole
 
 // exchange sends requests, numbered by their index, and passes on every answer.
 func (s *socket) exchange(requests []request, each func(syscall.NetlinkMessage)) error {
+	defer s.yield()()
 	if s.unread {
 		if err := s.discard(); err != nil {
 			return err
