@@ -43,7 +43,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | One of 12 moves with a late port lost 9 packets from a third host | Run it again |
 | | By reading: a gateway with another `--prefix` keeps announcing a default gateway's other exits if groups block UDP 7430 between them. A restore may put a gateway back in a prefix whose removal and return it missed. An aborted migration still undoes a `vm move` that was made during the pause | Script them |
 | | `TestAGatewayReadsItsTenantFromASlowAPI` would still pass if `step` went back to a fixed timeout | Have it call `step` |
-| | By a second reader of `twostates_test.go`: its three skips name no bug, and leave out checks of leaks too. It never changes tracking within one set, or sends unasked on a fresh flow. `isBug1800` also covers tracked clients | Extend the table before bugs 1905 to 1909 are mended |
+| | By reading: a tracked server's `in` is narrowed to another group while its client's host has no agent. Its answers in a flow that exists leave unsettled, and that host passes them by the old rule, though the wait got 200 | Script it |
 | | A host with no agent once passed ICMP errors that both states forbid, to a client that had just become tracked. Errors were dropped where one state allows them as related and the other by a rule | Add errors to that table |
 | | A gateway that went back to 87a1b11d with no boot kept its routes that throw and their rules, so a prefix that was deleted then stayed cut off. Once, no IPv6 flow came in just after nested prefixes were set | Script them |
 

@@ -24,7 +24,7 @@ And it spread [bug 891](891-new-combination-is-unknown.md) to the successor of a
 
 ## What it cost
 
-A change of tracking alone is fed to every host, and its wait can get 202 while a host of the tenant is absent. If the VM has rules in and out that name groups, such a host may pass its answers by the rules in that it last had: [bug 1905](1905-newly-untracked-vm-sends-by-a-narrowed-rule.md).
+A change of tracking alone is fed to every host, and its wait can get 202 while a host of the tenant is absent.
 Bug 891 now covers the successor of a VM that has become tracked. During either change, answers to a port with no flow can be lost: [bug 1800](1800-answer-that-no-port-vouches-for.md).
 
 ## Test

@@ -8,7 +8,7 @@ Found by the author of the fix of [bug 1707](1707-untracked-packet-passes-for-a-
 
 An untracked client loses answers that both states allow, in three cases:
 
-- One host lacks a change in which the server trades its flows for a rule out, or the reverse. A tracked client does too, if that rule names a group and the server keeps no rule in.
+- One host lacks a change in which the server trades its flows for a rule out, or the reverse. Its ICMP errors are lost too.
 - One host lacks a change in which the server trades its rule in for a rule out to a group, or the reverse.
 - The client has changed its groups since its last packet, and the server's rule in names only its new group. That lasts until the client sends.
 

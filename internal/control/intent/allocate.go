@@ -63,7 +63,7 @@ func (s *State) firstFree(t *tenant, taken bitmap, start, end uint32, set *group
 	}
 	offset, ok := taken.firstAbsent(start, end)
 	for tries := 0; ok && tries < mostPassedOver; tries++ {
-		if !s.labelOf(route.KeyOf(t.ID, offset)).MayBeMisread(label) {
+		if last := s.labelOf(route.KeyOf(t.ID, offset)); !last.MayBeMisread(label) && !last.OnlyUntracked {
 			return offset, true
 		}
 		offset, ok = taken.firstAbsent(offset+1, end)

@@ -98,6 +98,7 @@ func (s *State) settleLabel(had route.Placement) {
 	l := s.labelOf(had.Key)
 	if len(l.Read) == 0 || l.Sent == l.Set && l.WasUntracked == l.Set.Untracked() {
 		l.Former = l.Redefined()
+		l.OnlyUntracked = l.OnlyUntracked && len(l.Read) > 0
 		l.Read = nil
 	} else {
 		l.Former = nil

@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
-	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -192,19 +191,22 @@ func TestTheSuccessorOfAVMThatOnlyBecameUntrackedSendsItsOwnSet(t *testing.T) {
 	}
 }
 
-// A host that is behind takes whatever VM is at that address to be untracked.
+// Bug 1907. A host that is behind takes whatever VM is at that address to be untracked.
 func TestATrackedVMAvoidsTheAddressOfOneThatBecameUntracked(t *testing.T) {
-	s := withVMs(1)
-	raise(s, level.L12)
-	untrack := putFirstIn("a")
-	untrack.Untracked = true
-	mustDo(t, s, vmOp(api.Stop, 1, ""), setGroup("a"), inGroups(start(1, 1), "a"), untrack)
-	first, _ := s.findVM(s.tenants["blue"], "vm-1")
-	mustDo(t, s, vmOp(api.Stop, 1, ""), inGroups(start(2, 1), "a"))
-	knownbug.Expect(t, knownbug.Bug{ID: "1907", Failure: "both have"}, func() error {
-		if next, _ := s.findVM(s.tenants["blue"], "vm-2"); next.Key == first.Key {
-			return fmt.Errorf("both have %v", next.Key)
+	const stepsOfALabel = 3
+	for settled := range stepsOfALabel + 1 {
+		s := withVMs(1)
+		raise(s, level.L12)
+		untrack := putFirstIn("a")
+		untrack.Untracked = true
+		mustDo(t, s, vmOp(api.Stop, 1, ""), setGroup("a"), inGroups(start(1, 1), "a"), untrack)
+		first, _ := s.findVM(s.tenants["blue"], "vm-1")
+		for range settled {
+			s.Apply(Command{Labels: s.SettledLabels(HostProgress{Converged: s.Seq()}, 1)()})
 		}
-		return nil
-	})
+		mustDo(t, s, vmOp(api.Stop, 1, ""), inGroups(start(2, 1), "a"))
+		if next, _ := s.findVM(s.tenants["blue"], "vm-2"); (next.Key == first.Key) != (settled == stepsOfALabel) {
+			t.Errorf("after %d steps of the label of %v, the next VM has %v", settled, first.Key, next.Key)
+		}
+	}
 }

@@ -30,6 +30,9 @@ type scope string
 
 const noPeer, otherGroup, peersGroup, anyPeer scope = "nobody", "another group", "group", "anybody"
 
+// anyPeerAndProtocol has no port, so only a single cell can have it.
+const anyPeerAndProtocol scope = "anybody, by any protocol"
+
 // A stance is all that one state says of one VM.
 type stance struct {
 	groups  route.Groups
@@ -62,6 +65,11 @@ func (s stances) allowAnswer(asked [2]bool) bool {
 	return leaves && enters
 }
 
+// mayPassRequest is told which ports may take the request for an answer, as the first packet that they tracked was the server's.
+func (s stances) mayPassRequest(reversed [2]bool) bool {
+	return stances{s[theServer], s[theClient]}.allowAnswer([2]bool{reversed[theServer], reversed[theClient]})
+}
+
 // A cell has the older and the newer state.
 type cell [2]stances
 
@@ -73,7 +81,7 @@ func regroupings(vm int) (all [][2]route.Groups) {
 			all = append(all, [2]route.Groups{from, to})
 		}
 		if from != 0 {
-			all = append(all, [2]route.Groups{from, from})
+			all = append(all, [2]route.Groups{from, from}, [2]route.Groups{from, route.GroupsOf(first, !from.Untracked())})
 		}
 	}
 	return all
@@ -135,6 +143,8 @@ func (s stances) rulesOf(vm int, ports route.PortRange) (rules []route.Rule) {
 			rule.Group = cmp.Or(s[1-vm].groups.Set(), emptyGroup)
 		} else if whom == otherGroup {
 			rule.Group = emptyGroup
+		} else if whom == anyPeerAndProtocol {
+			rule.Ports = route.PortRange{}
 		}
 		if whom != noPeer {
 			rules = append(rules, rule)
@@ -144,6 +154,8 @@ func (s stances) rulesOf(vm int, ports route.PortRange) (rules []route.Rule) {
 }
 
 const (
+	unasked      = "a packet that nobody asked for"
+	vainAnswer   = "an answer to a request that was dropped"
 	lateAnswer   = "a late answer"
 	promptAnswer = "an answer"
 	finalRequest = "a request after the change"
@@ -197,35 +209,41 @@ func (s *securedSite) play(cells []cell, behind int, wasOpen bool) (misses []mis
 			misses = append(misses, miss{c, behind, packet, arrived})
 		}
 	}
-	going := map[int][2]bool{} // by cell, the ports that have the flow
+	mayBeReversed := map[int][2]bool{} // by cell whose request has arrived, the ports to which the server may be the flow's opener
 	for i, c := range cells {
-		answer := func(packet string, asked, hasFlow [2]bool) {
-			check(c, packet, send(server, client, i), c[older].allowAnswer(asked) || c[newer].allowAnswer(asked), c[older].allowAnswer(hasFlow) && c[newer].allowAnswer(hasFlow))
+		answer := func(packet string, arrived bool, asked, hasFlow [2]bool) {
+			check(c, packet, arrived, c[older].allowAnswer(asked) || c[newer].allowAnswer(asked), c[older].allowAnswer(hasFlow) && c[newer].allowAnswer(hasFlow))
 		}
+		var reversed [2]bool
 		if wasOpen {
-			answer(lateAnswer, [2]bool{true, true}, hadFlow)
-			if hadFlow != [2]bool{true, true} {
-				continue // to one port, that was the first packet of a flow
-			}
+			answer(lateAnswer, send(server, client, i), [2]bool{true, true}, hadFlow)
+			reversed = [2]bool{!hadFlow[theClient], !hadFlow[theServer]}
+		} else {
+			stray := message{from: server.at(4, 60000), to: client.at(4, uint16(1+i)), protocol: policy.UDP}
+			answer(unasked, s.arrives(server, client, stray.whole(s.payload())), [2]bool{}, [2]bool{})
 		}
 		arrived := send(client, server, i)
-		check(c, "a request", arrived, c[older].allowRequest() || c[newer].allowRequest(), c[older].allowRequest() && c[newer].allowRequest())
+		check(c, "a request", arrived, c[older].mayPassRequest(reversed) || c[newer].mayPassRequest(reversed), c[older].allowRequest() && c[newer].allowRequest())
 		if arrived {
-			answer(promptAnswer, [2]bool{true, true}, [2]bool{true, true})
-			// In a state that forbids the request, and has a rule in for the server, the answer has opened the flow.
-			if at := c[stateOf[theClient]]; at.allowRequest() || !at[theClient].allows(at[theClient].in, at[theServer]) {
-				going[i] = isTracked
-			}
+			answer(promptAnswer, send(server, client, i), [2]bool{true, true}, [2]bool{!reversed[theClient], !reversed[theServer]})
+			// The answer has opened the flow in a state that forbids the request, and has a rule in for the server.
+			at := c[stateOf[theClient]]
+			reversed[theClient] = reversed[theClient] || !at.allowRequest() && at[theClient].allows(at[theClient].in, at[theServer])
+			mayBeReversed[i] = reversed
+		} else if !wasOpen {
+			// A narrower rule in is confirmed once the server's host has it. So one of the rules there must name the client.
+			now, peer := c[stateOf[theServer]][theServer], c[stateOf[theServer]][theClient]
+			isNamed := behind == theServer || now.allows(now.in, peer) || now.out == anyPeer
+			answer(vainAnswer, send(server, client, i), [2]bool{true, isNamed}, [2]bool{})
 		}
 	}
 
 	s.give(behind, newer, cells)
-	for i, hasFlow := range going {
+	for i, reversed := range mayBeReversed {
 		c := cells[i]
-		if hasFlow[theClient] != c[newer][theClient].groups.Untracked() && hasFlow[theServer] != c[newer][theServer].groups.Untracked() {
-			check(c, finalRequest, send(client, server, i), c[newer].allowRequest(), c[newer].allowRequest())
-			check(c, finalAnswer, send(server, client, i), c[newer].allowAnswer(hasFlow), c[newer].allowAnswer(hasFlow))
-		}
+		hasFlow := [2]bool{isTracked[theClient] && !reversed[theClient], isTracked[theServer] && !reversed[theServer]}
+		check(c, finalRequest, send(client, server, i), c[newer].mayPassRequest(reversed), c[newer].allowRequest())
+		check(c, finalAnswer, send(server, client, i), c[newer].allowAnswer([2]bool{true, true}), c[newer].allowAnswer(hasFlow))
 	}
 	return misses
 }
@@ -243,8 +261,7 @@ func (m miss) isBug1800() bool {
 	isUnvouched := server.groups.Untracked() || server.in == peersGroup && hasRegrouped ||
 		server.out == peersGroup && !server.allows(server.in, atServer[theClient])
 	needsFlow := !atClient[theServer].allows(atClient[theServer].out, atClient[theClient])
-	takesNoRequest := server.groups.Untracked() && server.in == noPeer && server.out == peersGroup
-	return !m.arrived && (isSilent || m.packet == promptAnswer) && (hasNoFlow || takesNoRequest) && isUnvouched && needsFlow
+	return !m.arrived && (isSilent || m.packet == promptAnswer) && hasNoFlow && isUnvouched && needsFlow
 }
 
 // isBug1808 reports whether an untracked server's unsettled answer has taken over the flow of a client, which has then lost a rule.
@@ -256,7 +273,7 @@ func (m miss) isBug1808() bool {
 	return isTakenOver && (m.packet == finalRequest && m.arrived && isLetIn || m.packet == finalAnswer && !m.arrived)
 }
 
-// Bugs 1706, 1707 and 1801.
+// Bugs 1706, 1707, 1801 and 1905.
 func TestBetweenTwoStatesPacketsFareAsBothSay(t *testing.T) {
 	t.Parallel()
 	s := newSecuredSite(t, 2)

@@ -30,11 +30,12 @@ func talkAcross(t *testing.T, from, to stance) talk {
 	return talk{s, client, server, message{from: client.at(4, 1), to: server.at(4, 1), protocol: policy.UDP}}
 }
 
+// Bug 1905.
 func TestAVMThatBecomesUntrackedGetsNoRepliesByARuleThatWasNarrowed(t *testing.T) {
 	t.Parallel()
 	c := talkAcross(t, stance{route.GroupsOf(2, false), anyPeer, otherGroup}, stance{route.GroupsOf(2, true), otherGroup, otherGroup})
 	c.asks(false, "from outside the group")
-	c.s.isKnownToFareOtherwise("1905", false, c.server, c.client, c.request.reversed())
+	c.answers(false, "by the former rule")
 }
 
 func TestAnUntrackedServersLateAnswerRevivesNoFlow(t *testing.T) {
@@ -68,6 +69,7 @@ func TestAServerWhoseOwnDatagramWasDroppedCanAnswerAfterAnEdit(t *testing.T) {
 	s.isKnownToFareOtherwise("1908", true, server, client, c.request.reversed())
 }
 
+// Bug 1909.
 func TestAVMThatBecomesUntrackedStillSendsErrorsToAHostThatIsBehind(t *testing.T) {
 	t.Parallel()
 	s := newSecuredSite(t, 2)
@@ -84,5 +86,37 @@ func TestAVMThatBecomesUntrackedStillSendsErrorsToAHostThatIsBehind(t *testing.T
 	c := talk{s, client, server, message{from: client.at(4, 5000), to: server.at(4, 53), protocol: policy.UDP}}
 	c.asks(true, "by both states")
 	c.answers(true, "by both states")
-	s.isKnownToFareOtherwise("1909", true, server, client, message{from: server.at(4, 0), to: client.at(4, 0), protocol: icmpOf(client.Addr), quotes: &c.request})
+	if !s.errorArrives(server, client, c.request) {
+		t.Error("the error about the request was dropped")
+	}
+}
+
+func (s *securedSite) errorArrives(from, to *member, about message) bool {
+	return s.arrives(from, to, message{from: from.at(4, 0), to: to.at(4, 0), protocol: policy.ICMP, quotes: &about}.whole(s.payload()))
+}
+
+// Bug 1909. A VM trades its flows for a rule that lets ICMP out, or the reverse. Its peer has no rule for ICMP.
+func TestWhileTrackingChangesErrorsPassOnlyAboutTheSendersFlows(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	peer, changer := s.add(theClient), s.add(theServer)
+	peers := stance{route.GroupsOf(1, false), anyPeer, anyPeer}
+	tracked := stances{peers, {route.GroupsOf(2, false), anyPeer, anyPeer}}
+	untracked := stances{peers, {route.GroupsOf(2, true), anyPeer, anyPeerAndProtocol}}
+	for at, c := range []cell{older: {tracked, untracked}, newer: {untracked, tracked}} {
+		s.loseFlows(peer, changer)
+		s.give(theClient, at, []cell{c})
+		s.give(theServer, 1-at, []cell{c})
+		served := talk{s, peer, changer, message{from: peer.at(4, 5000), to: changer.at(4, 1), protocol: policy.UDP}}
+		opened := talk{s, changer, peer, message{from: changer.at(4, 1), to: peer.at(4, 1), protocol: policy.UDP}}
+		if s.errorArrives(changer, peer, served.request) {
+			t.Errorf("%v: an error about no flow arrived", c)
+		}
+		served.asks(true, "by both states")
+		opened.asks(true, "by both states")
+		opened.answers(true, "by both states")
+		if !s.errorArrives(changer, peer, served.request) || !s.errorArrives(changer, peer, opened.request.reversed()) {
+			t.Errorf("%v: an error about a flow was dropped", c)
+		}
+	}
 }

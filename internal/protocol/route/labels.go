@@ -22,6 +22,7 @@ type Label struct {
 	// WasUntracked is what the VM is to a host that lacks all the changes in Read. It means nothing while that is empty.
 	WasUntracked bool
 	// OnlyUntracked says that the VM has done nothing but become untracked, so every host reads its label as the same set.
+	// It outlasts Read until every host has dropped that, as one that has not would take the next VM at the address to be untracked.
 	OnlyUntracked bool
 }
 
@@ -55,7 +56,7 @@ const labelHead = 2 + 2*2
 // The body has the flags and the length of Read in a byte each, and then Set, Sent, Read and Former.
 func (l Label) Object() Object {
 	o := Object{Kind: KindLabel, ID: uint64(l.Key)}
-	if len(l.Read)+len(l.Former) == 0 && !l.NewAlias {
+	if len(l.Read)+len(l.Former) == 0 && !l.NewAlias && !l.OnlyUntracked {
 		return o
 	}
 	body := []byte{0, byte(len(l.Read))}

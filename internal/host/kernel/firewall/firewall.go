@@ -175,6 +175,8 @@ func (b builder) judge(d route.Direction) {
 		b.checkBaseline(verdict)
 		b.describeReply(verdict)
 		b.markKnownPath(verdict)
+	} else {
+		b.If(bpf.All(b.isUntracked(), bpf.Ne(verdict, Denied), bpf.Not(b.is(isError|laterFragment|noFlow))), b.noteAsker)
 	}
 	b.If(bpf.All(b.is(firstFragment), canBeDenied, bpf.Ne(verdict, Denied)), func() {
 		b.nameFragments(d)

@@ -33,6 +33,15 @@ func (b builder) ifRegrouped(vm *bpf.Net32, then func(set, tracking bpf.Value)) 
 	}, then)
 }
 
+// ifSendsAsTracked runs then if what the port sends from the flow's local address has the label of a tracked VM.
+func (b builder) ifSendsAsTracked(then func()) {
+	b.ifRelabelling(func(key *RuleKey) {
+		b.Set(&key.Direction, int(route.Out))
+		bpf.Copy(b.Program, (*bpf.Net32)(key.Data[:]), &b.q.Addr)
+		b.If(b.isOwnAddress(), func() { bpf.Copy(b.Program, (*bpf.Net32)(key.Data[4:]), &b.q.Addr) })
+	}, func(_, tracking bpf.Value) { b.If(bpf.Eq(tracking, int(policy.Tracked)), then) })
+}
+
 // ifRelabelling runs then if the port's version has a policy.Relabelling for the key that fill completes.
 func (b builder) ifRelabelling(fill func(*RuleKey), then func(with, tracking bpf.Value)) {
 	b.ifSet(0, func(empty *Set) {

@@ -105,9 +105,10 @@ type Tuple struct {
 const (
 	byAddresses = 0
 	byPorts     = 1
-	echo        = 2 // a ping, whose identifier is in both ports
-	fragments   = 4 // of one datagram, whose identification is in the two ports
-	ownerRecord = 8 // no flow: see Owner
+	echo        = 2  // a ping, whose identifier is in both ports
+	fragments   = 4  // of one datagram, whose identification is in the two ports
+	ownerRecord = 8  // no flow: see Owner
+	askerRecord = 16 // no flow, and added to the kind of one: see noteAsker
 )
 
 // A Flow is one that a rule has allowed. It is replaced as a whole, so no processor sees half of a change.

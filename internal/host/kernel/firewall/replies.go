@@ -26,14 +26,47 @@ func (b builder) describeReply(verdict bpf.Value) {
 		b.If(bpf.All(b.isLabelled(policy.Untracked), bpf.Eq(verdict, Reply)), func() { b.Set(verdict, ByRule) })
 	}
 	b.If(bpf.All(b.isUntracked(), b.isLabelled(policy.Tracked)), func() { // to some hosts, the port still has flows
-		b.askForFirstPacket(int(route.In))
-		mayBeAsked := bpf.Ne(b.askOwnPolicy(int(route.In), &b.q.flow.Remote, unknownSet), Denied)
-		b.If(bpf.Any(mayBeAsked, bpf.Eq(verdict, ByRule)), leaveToReceiver)
+		b.If(bpf.Eq(verdict, ByRule), leaveToReceiver)
+		b.If(bpf.Eq(verdict, Unsettled), func() { b.ifMayAnswer(leaveToReceiver) })
 	})
 	b.If(bpf.All(b.is(hasFlow), bpf.Not(b.is(isError)), b.isAgainstOpener(route.Out)), func() {
 		b.If(bpf.Eq(verdict, Unsettled), leaveToReceiver)
 		b.If(bpf.Eq(verdict, ByRule), func() { b.Set(verdict, Reply) })
 		b.If(bpf.In(verdict, Reply, ReplyToAnyone), func() { b.checkReceiver(verdict, leaveToReceiver) })
+	})
+}
+
+// noteAsker is for a packet that has come in at an untracked port. While some host may take that port
+// to be tracked, it keeps the sender's set, without which ifMayAnswer could not apply a rule in that names a group.
+func (b builder) noteAsker() {
+	q, flow := b.q, &b.q.flow
+	b.ifSendsAsTracked(func() { b.add(&q.facts, flowChanged) })
+	b.If(b.is(flowChanged), func() {
+		b.Set(&flow.Kind, bpf.Or(&flow.Kind, askerRecord))
+		b.findFlow.Call(b.Program, q)
+		b.If(bpf.Any(bpf.Ne(&flow.Peer, &q.Sender), bpf.Below(&flow.Expires, bpf.Add(&q.now, shortLife-refreshAfter))), func() {
+			b.Set(&flow.Peer, &q.Sender)
+			b.Set(&flow.Expires, bpf.Add(&q.now, shortLife))
+			b.saveFlow()
+		})
+	})
+}
+
+// ifMayAnswer runs then if an untracked port's present rules let the receiver's request in, or let the packet out in a flow that it knows.
+// It has the receiver's set from noteAsker, or else from a flow of the time when it was tracked.
+func (b builder) ifMayAnswer(then func()) {
+	q, flow := b.q, &b.q.flow
+	for range 2 {
+		b.findFlow.Call(b.Program, q)
+		b.Set(&flow.Kind, bpf.Xor(&flow.Kind, askerRecord))
+	}
+	b.ifRegrouped((*bpf.Net32)(flow.Remote[12:]), func(set, _ bpf.Value) { b.Set(&flow.Peer, set) })
+	b.Set(&q.ask.policy, &q.policy)
+	b.askForFirstPacket(int(route.In))
+	b.If(bpf.Eq(b.askPolicy(int(route.In), &flow.Remote, &flow.Peer), Allowed), then)
+	b.If(bpf.Ne(&flow.Expires, 0), func() {
+		b.askForPacket(policy.Services)
+		b.If(bpf.Eq(b.askPolicy(int(route.Out), &q.peer, &flow.Peer), Allowed), then)
 	})
 }
 

@@ -43,7 +43,11 @@ func (b builder) checkSender() {
 			passes()
 		})
 
-		b.If(b.is(opens|isError|laterFragment), func() { b.Return(Denied) })
+		b.If(b.is(isError), func() {
+			b.denyUnrelatedError()
+			passes()
+		})
+		b.If(b.is(opens|laterFragment), func() { b.Return(Denied) })
 		b.If(bpf.Not(bpf.Any(bpf.Eq(&q.SendersVerdict, Reply), b.mayBeReply(), b.isLabelled(policy.Tracked))), func() { b.Return(Denied) })
 		b.If(bpf.Not(b.hasOpened()), func() {
 			b.If(bpf.Ne(&q.SendersVerdict, Reply), func() { b.Return(Denied) })
@@ -57,6 +61,20 @@ func (b builder) checkSender() {
 		b.If(bpf.Not(b.peerAllows(route.In)), func() { b.Return(Denied) })
 		b.Set(&q.SendersVerdict, Reply)
 	})
+}
+
+// denyUnrelatedError is for an ICMP error that has left by a rule which this version lacks. If its sender is tracked in this version,
+// it needs none: it must be about a flow between the two VMs, which the sender's rules allow.
+func (b builder) denyUnrelatedError() {
+	q, flow := b.q, &b.q.flow
+	isTracked := bpf.Any(
+		bpf.All(b.mayBeReply(), bpf.Not(b.isLabelled(policy.Untracked))),
+		bpf.All(b.isLabelled(policy.Tracked), bpf.Eq(&q.SendersVerdict, ByRule)))
+	b.If(bpf.Not(bpf.All(isTracked, b.is(hasFlow))), func() { b.Return(Denied) })
+	b.If(bpf.Any(has(&flow.Seen, guessed), bpf.Differ(&q.peer, &flow.Remote)), func() { b.Return(Denied) })
+	b.askForFirstPacket(&flow.Opener)
+	atSender := bpf.Xor(&flow.Opener, 1)
+	b.If(bpf.Ne(b.askPolicy(atSender, &flow.Local, b.ownSet()), Allowed), func() { b.Return(Denied) })
 }
 
 func (b builder) hasOpened() bpf.Cond {

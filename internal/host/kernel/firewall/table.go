@@ -135,7 +135,7 @@ func (t *FlowTable) Count() (map[route.Port]int, error) {
 	defer t.deleting.RUnlock()
 	counts, now := map[route.Port]int{}, ticks()
 	return counts, t.walk(nil, func(key FlowKey, flow Flow) bool {
-		if flow.Expires >= now {
+		if flow.Expires >= now && flow.Kind < askerRecord {
 			counts[key.port()]++
 		}
 		return true
@@ -159,7 +159,7 @@ func (t *FlowTable) Sweep(tracked map[route.Port]bool) error {
 		if flow.Kind == ownerRecord && key == keyOfFlow(key.port(), 0) {
 			return false
 		}
-		return flow.Expires < now || wasUnused[key.port()] && isUnused(key.port())
+		return flow.Expires < now || flow.Kind < askerRecord && wasUnused[key.port()] && isUnused(key.port())
 	}
 	var doomed []FlowKey
 	var last route.Port
