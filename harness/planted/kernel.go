@@ -26,7 +26,7 @@ var kernelBugs = []Bug{
 	},
 	{
 		Name: "believe-any-arp", Traffic: "TestSpoofedPacketsGoNowhere",
-		Edits: []Edit{{answers, "b.checkSource(port, address{vm: asker})", ""}},
+		Edits: []Edit{{answers, "bpf.Ne(&p.Op, arpRequest), ", ""}},
 	},
 	{
 		Name: "no-prefix-from-a-headless-host", Traffic: "TestAServiceScalesMovesAndOutlastsAHost",

@@ -90,6 +90,15 @@ func TestSpoofedPacketsGoNowhere(t *testing.T) {
 		for _, operation := range []byte{1, 2} {
 			s.frame(unix.ETH_P_ARP, arp(operation, mac, claimed))
 		}
+		want := slices.Concat([]byte{0, 1, 8, 0, 6, 4, 0, 2}, gatewayMAC, gateway.AsSlice(), mac, claimed.AsSlice())
+		got := make([]byte, len(want))
+		w.within(5*time.Second, "an answer to ARP", func() bool {
+			_, _, err := unix.Recvfrom(replies, got, unix.MSG_DONTWAIT)
+			return err == nil
+		})
+		if !slices.Equal(got, want) {
+			t.Fatalf("a request as %s got the answer %x", claimed, got)
+		}
 	}
 	stolen := w.capture(Name(liar), "eth0")
 	tag := w.sender(far).send(packet{to: near.Address})
@@ -97,7 +106,7 @@ func TestSpoofedPacketsGoNowhere(t *testing.T) {
 	w.reachNone(tags{"its neighbour's packet": tag}, stolen)
 	stolen.sees("its own packet", w.sender(far).send(packet{to: liar.Address}))
 	if n, _, err := unix.Recvfrom(replies, make([]byte, 100), unix.MSG_DONTWAIT); err == nil {
-		t.Errorf("false ARP got an answer of %d bytes", n)
+		t.Errorf("a false ARP reply got an answer of %d bytes", n)
 	}
 	if after := neighbours(); after > before {
 		t.Errorf("false ARP took the port from %d neighbours to %d", before, after)

@@ -226,16 +226,18 @@ func TestARPTellsAVMNothingAndTeachesTheHostNothing(t *testing.T) {
 	tap, mac := m.hostile.tap("eth0"), m.hostile.Port.MAC()
 	before := m.a.sh("ip -4 neigh show dev %v", m.hostile.Port)
 	for _, target := range []netip.Addr{Gateway, m.a.addr, m.victim.Addr, ip("10.0.0.9"), ip("203.0.113.7")} {
-		tap.send(broadcastMAC, unix.ETH_P_ARP, arpRequest(mac, m.hostile.Addr, target))
-		want := arpReply(target, mac, m.hostile.Addr)
-		if got := tap.heard(unix.ETH_P_ARP); len(got) != 1 || !slices.Equal(got[0], want) {
-			t.Errorf("asked for %v, the host answered %x", target, got)
+		for _, asker := range []netip.Addr{m.hostile.Addr, ip("10.0.0.77")} { // the second is bug 2021
+			tap.send(broadcastMAC, unix.ETH_P_ARP, arpRequest(mac, asker, target))
+			want := arpReply(target, mac, asker)
+			if got := tap.heard(unix.ETH_P_ARP); len(got) != 1 || !slices.Equal(got[0], want) {
+				t.Errorf("asked by %v for %v, the host answered %x", asker, target, got)
+			}
 		}
 	}
 	tap.send(broadcastMAC, unix.ETH_P_ARP, arpRequest(mac, ip("0.0.0.0"), m.hostile.Addr))
 	tap.send(broadcastMAC, unix.ETH_P_ARP, arpRequest(mac, m.hostile.Addr, m.hostile.Addr))
 	tap.send(broadcastMAC, unix.ETH_P_ARP, arpRequest(mac, ip("0.0.0.0"), m.a.addr))
-	tap.send(broadcastMAC, unix.ETH_P_ARP, arpRequest(mac, ip("10.0.0.77"), Gateway))
+	tap.send(broadcastMAC, unix.ETH_P_ARP, arpRequest(mac, ip("10.0.0.77"), ip("10.0.0.77")))
 	if got := tap.heard(unix.ETH_P_ARP); len(got) != 0 {
 		t.Errorf("the host answered: %x", got)
 	}

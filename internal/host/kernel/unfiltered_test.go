@@ -97,7 +97,7 @@ func TestWithoutTheFilterAPortReachesNoMoreThanBefore(t *testing.T) {
 		tap.send(broadcastMAC, unix.ETH_P_ARP, arpRequest(v.Port.MAC(), ip("10.0.0.77"), Gateway))
 		var want [][]byte
 		if v == m.hostile { // the program answers a wired VM alike for every address
-			want = append(want, arpReply(m.a.addr, v.Port.MAC(), v.Addr))
+			want = append(want, arpReply(m.a.addr, v.Port.MAC(), v.Addr), arpReply(Gateway, v.Port.MAC(), ip("10.0.0.77")))
 		}
 		if got := tap.heard(unix.ETH_P_ARP); !slices.EqualFunc(got, want, slices.Equal) {
 			t.Errorf("the host answered %v: %x", v.Addr, got)

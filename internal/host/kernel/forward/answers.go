@@ -44,7 +44,8 @@ func (b builder) answerARP(port *Port, device *Device) {
 	bpf.Copy(b.Program, asker, &p.Sender)
 	bpf.Copy(b.Program, target, &p.Target)
 	b.dropIf(bpf.Any(bpf.Ne(&p.Op, arpRequest), bpf.Eq(asker, 0), bpf.Eq(target, asker), bpf.Eq(target, &port.VM.Addr)), OtherARP)
-	b.checkSource(port, address{vm: asker})
+	// Linux asks as the source of the last packet that waits, so silence would hold up the guest's other packets too.
+	b.ifWrongSource(port, address{vm: asker}, b.countDrop)
 	b.Set(&p.Op, arpReply)
 	bpf.Copy(b.Program, &p.Sender, target)
 	bpf.Copy(b.Program, &p.SenderMAC, b.gatewayMAC())

@@ -8,7 +8,7 @@ type Reason uint8
 const (
 	NotWired       Reason = iota // The port has no VM on this host.
 	WrongMAC                     // The frame's source is not the VM's MAC.
-	WrongSource                  // The packet's source, or the sender of an ARP request, is neither the VM's address nor in one of its prefixes.
+	WrongSource                  // The packet's source, or the sender of an ARP request, is neither the VM's address nor in one of its prefixes. The request is still answered.
 	WrongGateway                 // The frame is not for the gateway's MAC.
 	OtherARP                     // It is an ARP reply, probe or announcement. Guests that are set up right send those too.
 	TooBig                       // The packet would not fit the underlay.

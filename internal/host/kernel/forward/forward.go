@@ -141,16 +141,19 @@ func (b builder) checkFrame(port *Port, device *Device, isIPv6 func()) {
 }
 
 // checkSource lets a VM send from its own address, and from one whose longest match is one of its prefixes.
-func (b builder) checkSource(port *Port, source address) {
+func (b builder) checkSource(port *Port, source address) { b.ifWrongSource(port, source, b.drop) }
+
+// ifWrongSource notes a source that checkSource refuses, and runs then.
+func (b builder) ifWrongSource(port *Port, source address, then func(Reason)) {
 	b.Block(func(allow func()) {
 		b.If(bpf.Not(bpf.Differ(source.vm, &port.VM.Addr)), allow)
 		b.ifMaySend(&port.VM.Tenant, source, &port.VM.Addr, nil, allow)
 		if source.v6 != nil {
 			bpf.Copy(b.Program, &port.LastSource6, source.v6)
-			b.drop(WrongSource6)
+			then(WrongSource6)
 		} else {
 			bpf.Copy(b.Program, &port.LastSource, source.vm)
-			b.drop(WrongSource)
+			then(WrongSource)
 		}
 	})
 }

@@ -122,10 +122,14 @@ func (b builder) eitherFamily(at bpf.Value, do func(packet.IP)) {
 
 func (b builder) buffer() packet.Buffer { return packet.Buffer{Program: b.Program, SKB: b.skb} }
 
-func (b builder) drop(why Reason) {
+func (b builder) countDrop(why Reason) {
 	if b.counters != nil {
 		b.Increment(&b.counters.Drops[why])
 	}
+}
+
+func (b builder) drop(why Reason) {
+	b.countDrop(why)
 	b.Return(dropped)
 }
 
