@@ -16,7 +16,7 @@ An unsettled datagram begins a flow at its sender, which never learns whether it
 
 ## Fix
 
-An unanswered flow goes to the peer if the port's rules, which have not changed, do not let it out to that peer.
+An unanswered flow goes to the peer if the port's rules out, which have not changed, do not let it out to that peer.
 
 ## What it cost
 

@@ -554,9 +554,9 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1903](1903-batch-takes-a-null-despite-headless.md) | a batch takes `"despite_headless": null`, which alone gets 422 | fixed |
 | [1904](1904-move-to-the-senders-host-loses-packets.md) | a VM that moves to its sender's host loses that sender's packets for a moment | partly fixed |
 | [1905](1905-newly-untracked-vm-sends-by-a-narrowed-rule.md) | a VM that becomes untracked sends by a rule in that was narrowed | fixed |
-| [1906](1906-late-untracked-answer-revives-a-flow.md) | an untracked server's first answer revives a UDP flow that a change of groups has closed | open |
+| [1906](1906-late-untracked-answer-revives-a-flow.md) | an untracked server's first answer revives a UDP flow that a change of groups has closed | partly fixed |
 | [1907](1907-tracked-successor-is-read-as-untracked.md) | the tracked successor of a VM that became untracked cannot answer a host with no agent | fixed |
-| [1908](1908-server-that-spoke-first-and-was-edited.md) | a server that spoke first cannot answer an untracked client, once any of its rules has changed | open |
+| [1908](1908-server-that-spoke-first-and-was-edited.md) | a server that spoke first cannot answer an untracked client, once any of its rules has changed | partly fixed |
 | [1909](1909-newly-untracked-vm-loses-its-errors.md) | a VM that becomes untracked loses its ICMP errors to a host with no agent | fixed |
 | [2020](2020-changes-wait-for-the-lock-on-devices.md) | a host kept its old rules and routes while Linux held its lock on all devices | partly fixed |
 | [2021](2021-refused-source-hides-the-gateway.md) | a guest that also sent from an address which it may not use could not find its gateway | fixed |

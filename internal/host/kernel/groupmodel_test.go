@@ -115,11 +115,15 @@ type modelFlow struct {
 	guessed, answered bool
 	ownRules          string        // when it began
 	ownGroups         []route.SetID // likewise
+	rulesOut          string        // likewise, unless it has had a packet under others
 	peerGroups        []route.SetID // when the peer last sent a packet
 }
 
 // noteOwnGroups ends the belief in a flow's replies once it has a packet under other groups.
-func (v *modelVM) noteOwnGroups(key modelFlowKey) {
+func (v *modelVM) noteOwnGroups(key modelFlowKey, rules modelRules) {
+	if flow := v.flows[key]; flow != nil && flow.rulesOut != rules.datagramsOut(v) {
+		flow.rulesOut = "several"
+	}
 	if flow := v.flows[key]; flow != nil && !slices.Equal(flow.ownGroups, v.groups) {
 		flow.ownRules = "several"
 	}
@@ -158,6 +162,19 @@ func (rules modelRules) of(v *modelVM) (text string) {
 		text += fmt.Sprint(group, rules[group])
 	}
 	return text
+}
+
+// datagramsOut spells out a VM's rules out for protocols that have no connections.
+func (rules modelRules) datagramsOut(v *modelVM) string {
+	all := map[string]bool{"open": len(v.groups) == 0}
+	for _, group := range v.groups {
+		for _, r := range rules[group] {
+			if r.Direction == route.Out && !(message{protocol: r.Protocol}).isConnection() {
+				all[string(r.Append(nil))] = true
+			}
+		}
+	}
+	return fmt.Sprint(all)
 }
 
 func (rules modelRules) allGroups() []route.SetID { return slices.Collect(maps.Keys(rules)) }
@@ -204,7 +221,7 @@ func (rules modelRules) leaves(m message, v *modelVM) firewall.Verdict {
 		return why
 	}
 
-	v.noteOwnGroups(key)
+	v.noteOwnGroups(key, rules)
 	if flow := v.flows[key]; flow != nil && flow.opener == route.In && !m.opens {
 		if rules.allow(v, route.In, key, flow.peerGroups) {
 			flow.answered = true
@@ -233,10 +250,10 @@ func (rules modelRules) enters(m message, v *modelVM, peerGroups []route.SetID, 
 		return byRule || !v.untracked && rules.isRelated(v, route.In, m, peerGroups)
 	}
 	if flow := v.flows[key]; flow != nil {
-		v.noteOwnGroups(key)
+		v.noteOwnGroups(key, rules)
 		flow.peerGroups = peerGroups
 		flow.guessed = flow.guessed && why != firewall.Reply
-		wasDenied := flow.opener == route.Out && flow.ownRules == rules.of(v) && why != firewall.Reply && !rules.allow(v, route.Out, key, peerGroups)
+		wasDenied := flow.opener == route.Out && flow.rulesOut == rules.datagramsOut(v) && why != firewall.Reply && !rules.allow(v, route.Out, key, peerGroups)
 		if byRule && (why == firewall.FromOpener || wasDenied) && !flow.answered && !m.isConnection() {
 			flow.opener = route.In
 			flow.ownRules = rules.of(v)
@@ -263,7 +280,7 @@ func (rules modelRules) note(v *modelVM, m message, d route.Direction, isFromOpe
 	switch {
 	case flow != nil && !flow.guessed && (flow.opener == d || !m.opens):
 	case m.opens || !m.isConnection() || isFromOpener:
-		v.flows[key] = &modelFlow{opener: d, ownRules: rules.of(v), ownGroups: v.groups, peerGroups: peerGroups}
+		v.flows[key] = &modelFlow{opener: d, ownRules: rules.of(v), ownGroups: v.groups, rulesOut: rules.datagramsOut(v), peerGroups: peerGroups}
 	case flow == nil && d == route.Out:
 		v.flows[key] = &modelFlow{opener: d, ownRules: rules.of(v), ownGroups: v.groups, guessed: true}
 	}

@@ -268,6 +268,11 @@ func (k *Kernel) applyAlike(steps []mirror.Step, refused map[route.Port]error) (
 		err = errors.Join(err, k.setTags())
 	case mirror.SetIPv6:
 		err = k.setIPv6(steps)
+	case mirror.SetGroupSets:
+		for _, s := range steps {
+			err = errors.Join(err, k.noteDepartures(s.Tenant, *s.GroupSets))
+		}
+		err = errors.Join(err, k.tables.apply(steps))
 	case mirror.Regroup:
 		for _, s := range steps {
 			err = errors.Join(err, k.regroup(s.Wiring, s.Groups))

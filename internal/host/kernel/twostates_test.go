@@ -30,8 +30,8 @@ type scope string
 
 const noPeer, otherGroup, peersGroup, anyPeer scope = "nobody", "another group", "group", "anybody"
 
-// anyPeerAndProtocol has no port, so only a single cell can have it.
-const anyPeerAndProtocol scope = "anybody, by any protocol"
+// The table does not have these. The first has no port, so only a single cell can have it.
+const anyPeerAndProtocol, serversFirstGroup scope = "anybody, by any protocol", "the server's first group"
 
 // A stance is all that one state says of one VM.
 type stance struct {
@@ -143,6 +143,8 @@ func (s stances) rulesOf(vm int, ports route.PortRange) (rules []route.Rule) {
 			rule.Group = cmp.Or(s[1-vm].groups.Set(), emptyGroup)
 		} else if whom == otherGroup {
 			rule.Group = emptyGroup
+		} else if whom == serversFirstGroup {
+			rule.Group = 1 + theServer
 		} else if whom == anyPeerAndProtocol {
 			rule.Ports = route.PortRange{}
 		}

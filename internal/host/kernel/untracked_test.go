@@ -2,7 +2,9 @@ package kernel
 
 import (
 	"fmt"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
@@ -38,7 +40,42 @@ func TestAVMThatBecomesUntrackedGetsNoRepliesByARuleThatWasNarrowed(t *testing.T
 	c.answers(false, "by the former rule")
 }
 
+// Bug 1906.
 func TestAnUntrackedServersLateAnswerRevivesNoFlow(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	client, server := s.add(theClient), s.add(theServer)
+	cells := []cell{{
+		older: {{route.GroupsOf(1, false), anyPeer, peersGroup}, {route.GroupsOf(2, true), anyPeer, anyPeer}},
+		newer: {{route.GroupsOf(1, false), anyPeer, serversFirstGroup}, {route.GroupsOf(4, true), anyPeer, anyPeer}},
+	}}
+	cells = slices.Repeat(cells, 3)
+	flow := func(port uint16) talk {
+		return talk{s, client, server, message{from: client.at(4, port), to: server.at(4, port), protocol: policy.UDP}}
+	}
+	s.give(theClient, older, cells)
+	s.give(theServer, older, cells)
+	late, early, fresh := flow(1), flow(2), flow(3)
+	late.asks(true, "to the group")
+	early.asks(true, "to the group")
+	s.give(theServer, newer, cells)
+	early.answers(true, "before the client's host has the change")
+	s.give(theClient, newer, cells)
+	for _, c := range []talk{late, early} {
+		c.asks(false, "to another group")
+		c.answers(true, "by both ends' rules")
+		c.asks(false, "after a late answer")
+	}
+
+	time.Sleep(1200 * time.Millisecond) // flows count time in ticks of 1.07 s
+	s.give(theClient, newer, cells)
+	fresh.asks(false, "in a new flow")
+	fresh.answers(true, "which opens that flow")
+	fresh.asks(true, "as a reply")
+}
+
+// Bug 1906. No label tells the client's host of the change, as below level 12, or if it has no agent.
+func TestALateAnswerRevivesNoFlowAtAHostThatLacksTheLabel(t *testing.T) {
 	t.Parallel()
 	s := newSecuredSite(t, 2)
 	all := []route.Rule{{Direction: route.In}, allOut}
@@ -54,18 +91,26 @@ func TestAnUntrackedServersLateAnswerRevivesNoFlow(t *testing.T) {
 	s.isKnownToFareOtherwise("1906", false, client, server, c.request)
 }
 
+// Bug 1908.
 func TestAServerWhoseOwnDatagramWasDroppedCanAnswerAfterAnEdit(t *testing.T) {
 	t.Parallel()
 	s := newSecuredSite(t, 2)
-	s.rules = modelRules{1: {{Direction: route.In, Group: 2}, {Direction: route.Out, Group: 3}}, 2: {{Direction: route.In}, allOut}, 3: {}}
+	s.rules = modelRules{1: {{Direction: route.In, Group: 2}, {Direction: route.Out, Group: 3}}, 2: {{Direction: route.In}, allOut}, 3: {}, 4: {allow(route.Out, policy.TCP, 443)}}
 	server, client := s.add(0, 1), s.add(1)
 	client.untracked = true
 	s.putIn(client, 2)
-	c := talk{s, client, server, message{from: client.at(4, 8805), to: server.at(4, 8805), protocol: policy.UDP}}
-	c.answers(false, "unasked")
-	s.rules[1] = append(s.rules[1], allow(route.In, policy.TCP, 22))
-	s.enforce()
-	c.asks(true, "by both ends' rules")
+	askAfter := func(port uint16, change func()) talk {
+		c := talk{s, client, server, message{from: client.at(4, port), to: server.at(4, port), protocol: policy.UDP}}
+		c.answers(false, "unasked")
+		change()
+		s.enforce()
+		c.asks(true, "by both ends' rules")
+		return c
+	}
+	askAfter(1, func() { s.rules[1] = append(s.rules[1], allow(route.In, policy.TCP, 22)) }).answers(true, "after an edit")
+	askAfter(2, func() { s.putIn(server, 1, 4) }).answers(true, "in one more group")
+
+	c := askAfter(3, func() { s.rules[1] = append(s.rules[1], allow(route.Out, policy.UDP, 53)) })
 	s.isKnownToFareOtherwise("1908", true, server, client, c.request.reversed())
 }
 

@@ -7,6 +7,8 @@ import (
 	"iter"
 	"math/bits"
 	"net/netip"
+	"slices"
+	"strings"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -80,11 +82,12 @@ const (
 	Services   Table = iota // a protocol, then 1 if there is a port, then the port
 	Addresses4              // an IPv4 address, as ::ffff:a.b.c.d
 	Addresses6
-	PeerGroups // a group's id
-	Networks   // an address of either family, for direction In; its bitmaps mean nothing
-	FewPorts   // no data; its one entry has the rules that name up to fewPorts ports
-	Parts      // a part's number, for direction In; the bitmap begins with its digest
-	Labels     // see labels.go; the bitmap's first word is the new label, and its second the Tracking
+	PeerGroups   // a group's id
+	Networks     // an address of either family, for direction In; its bitmaps mean nothing
+	FewPorts     // no data; its one entry has the rules that name up to fewPorts ports
+	Parts        // a part's number, for direction In; the bitmap begins with its digest
+	Labels       // see labels.go; the bitmap's first word is the new label, and its second the Tracking
+	DatagramsOut // no data, for direction In; the bitmap begins with the result of digestDatagramsOut
 )
 
 // fewPorts is far less than any range from which a system draws its clients' ports.
@@ -153,7 +156,38 @@ func (p Policy) Compile() map[Match]Bitmap {
 	for _, r := range p.Relabellings {
 		tables[r.Match] = Bitmap{uint64(r.With), uint64(r.Tracking)}
 	}
+	if digest := p.digestDatagramsOut(); digest != 0 {
+		tables[Match{Table: DatagramsOut}] = Bitmap{uint64(digest)}
+	}
 	return tables
+}
+
+// DatagramRulesOut returns the rules of a policy and its parts that let out any protocol but TCP and SCTP.
+func (p Policy) DatagramRulesOut() (rules []route.Rule) {
+	for _, r := range p.Rules {
+		if r.Direction == route.Out && r.Protocol != TCP && r.Protocol != SCTP {
+			rules = append(rules, r)
+		}
+	}
+	for _, part := range p.Parts {
+		rules = append(rules, part.DatagramRulesOut()...)
+	}
+	return rules
+}
+
+// digestDatagramsOut names DatagramRulesOut, in whatever order. It is zero if none of them names a group.
+func (p Policy) digestDatagramsOut() uint32 {
+	rules := p.DatagramRulesOut()
+	if !slices.ContainsFunc(rules, func(r route.Rule) bool { return r.Group != 0 }) {
+		return 0
+	}
+	encoded := make([]string, len(rules))
+	for i, r := range rules {
+		encoded[i] = string(r.Append(nil))
+	}
+	slices.Sort(encoded)
+	sum := sha256.Sum256([]byte(strings.Join(slices.Compact(encoded), "")))
+	return max(binary.BigEndian.Uint32(sum[:]), 1)
 }
 
 func (m Match) shortened(length int) Match {

@@ -59,5 +59,12 @@ func (r Relabelling) ReadsEmptySet() bool {
 	return r.Direction == route.In && binary.BigEndian.Uint32(r.Data[:]) == 0
 }
 
+// Reads returns the label of an entry of ReadAs for a VM's own address. It reports false for any other entry, and for NoLabel.
+func (r Relabelling) Reads() (label route.SetID, ok bool) {
+	const labelAndAddress = 64
+	label = route.SetID(binary.BigEndian.Uint32(r.Data[:]))
+	return label, r.Direction == route.In && r.Bits == labelAndAddress && label != NoLabel
+}
+
 // BaselineSet is added to a label to give the id under which a kernel has its route.Baseline, among the tenant's sets.
 const BaselineSet = route.MaxSet + 1

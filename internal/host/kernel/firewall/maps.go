@@ -103,12 +103,13 @@ type Tuple struct {
 
 // The kinds of Tuple. The third and fourth have a direction added: that of the request, or of the fragments.
 const (
-	byAddresses = 0
-	byPorts     = 1
-	echo        = 2  // a ping, whose identifier is in both ports
-	fragments   = 4  // of one datagram, whose identification is in the two ports
-	ownerRecord = 8  // no flow: see Owner
-	askerRecord = 16 // no flow, and added to the kind of one: see noteAsker
+	byAddresses     = 0
+	byPorts         = 1
+	echo            = 2  // a ping, whose identifier is in both ports
+	fragments       = 4  // of one datagram, whose identification is in the two ports
+	ownerRecord     = 8  // no flow: see Owner
+	askerRecord     = 16 // no flow, and added to the kind of one: see noteAsker
+	departureRecord = 32 // no flow: see NoteDeparture
 )
 
 // A Flow is one that a rule has allowed. It is replaced as a whole, so no processor sees half of a change.

@@ -36,6 +36,7 @@ func (b builder) track(d route.Direction) bpf.Value {
 		b.Set(flow.ownSet(), severalSets)
 		b.add(&b.q.facts, flowChanged)
 	})
+	b.If(bpf.All(b.is(hasFlow), b.isUnanswered()), b.updateUnanswered)
 	b.Block(func(unrenewed func()) {
 		b.Block(func(passes func()) {
 			b.If(b.is(hasFlow), func() {
@@ -114,6 +115,8 @@ func (b builder) begin(d route.Direction) {
 	b.Set(b.q.flow.stamp(), b.policyStamp())
 	if d == route.In {
 		b.Set(&b.q.flow.Peer, &b.q.Sender)
+	} else {
+		b.If(bpf.Not(b.isConnection()), b.beginUnanswered)
 	}
 	b.add(&b.q.facts, flowChanged)
 }
@@ -133,13 +136,7 @@ func (b builder) hearPeer() {
 		b.If(bpf.Eq(b.byRules(route.In), Allowed), func() { b.begin(route.In) })
 		b.If(bpf.Eq(&flow.Opener, int(route.Out)), b.denyWhileFlowsAreOnTheirWay)
 	})
-	// An untracked peer does not say that it has opened the flow. But this port's own first datagram may have left unsettled, and been denied.
-	isUnanswered := bpf.All(b.isAsItOpened(), bpf.Not(has(&flow.Seen, answered)), bpf.Not(b.isConnection()))
-	b.If(bpf.All(bpf.In(&q.SendersVerdict, Allowed, ByRule), isUnanswered), func() {
-		b.If(bpf.Ne(b.byOpenersRules(&flow.Peer), Allowed), func() {
-			b.If(bpf.Eq(b.byRules(route.In), Allowed), func() { b.begin(route.In) })
-		})
-	})
+	b.If(bpf.All(bpf.In(&q.SendersVerdict, Allowed, ByRule), b.isUnanswered()), b.yieldIfDenied)
 }
 
 // denyWhileFlowsAreOnTheirWay is for a datagram that could pass only as a reply. Until the VM's
@@ -184,6 +181,9 @@ func (b builder) chooseOpener(d route.Direction, unrenewed func()) {
 			b.If(bpf.All(b.is(opens), bpf.Any(bpf.Ne(&flow.Opener, int(d)), has(&flow.Seen, bothFinished|reset))), begin)
 			// The flow's rule has gone. If this packet took the flow over, those of the opener would pass again, as replies.
 			b.If(bpf.All(bpf.Ne(&flow.Opener, int(d)), bpf.Not(b.isConnection())), unrenewed)
+			if d == route.Out {
+				b.ifSentInVain(unrenewed)
+			}
 			chosen()
 		})
 		if d == route.In {
