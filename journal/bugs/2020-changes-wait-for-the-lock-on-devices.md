@@ -48,6 +48,24 @@ No program can be attached without the lock either, so a new port's own VM waits
 | A change of rules | 202 after 4.01 s, and not in force | 200 after 0.02 s |
 | A change of groups | 202 after 4.01 s | 200 after 0.12 s |
 
+At 47649bb4, `security/groups-hold-under-faults` passed all of 13 runs, two at a time beside other labs. The last ten seeds were fresh. Nothing held the lock on purpose.
+
+| Seed | Forbidden, and dropped | Allowed, and answered | Load average |
+|--:|--:|--:|--:|
+| 68945 | 10,166 | 13,551 | 56 |
+| 71636 | 5,484 | 17,518 | 53 |
+| 15566 | 9,595 | 11,652 | 44 |
+| 26577 | 9,285 | 11,717 | 44 |
+| 51086 | 18,599 | 12,825 | 45 |
+| 75354 | 27,584 | 10,070 | 54 |
+| 44437 | 26,470 | 18,477 | 120 |
+| 52133 | 26,651 | 26,720 | 170 |
+| 58952 | 10,164 | 10,346 | 137 |
+| 39231 | 16,977 | 15,049 | 79 |
+| 80863 | 9,601 | 11,905 | 76 |
+| 98396 | 11,537 | 11,543 | 56 |
+| 60991 | 13,220 | 11,761 | 44 |
+
 ## Cost
 
 One more netlink socket, a timer for each call that takes the lock, and a second reading of the map of ports in each repair.

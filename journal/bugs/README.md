@@ -552,7 +552,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1901](1901-vm-groups-undoes-a-rivals-untracked.md) | `perch vm groups` undoes a change of `untracked` that is made at the same moment | partly fixed |
 | [1902](1902-hosts-cut-apart-fire-no-alert.md) | a tunnel that fails between two racks is in no metric, so no alert fires | fixed |
 | [1903](1903-batch-takes-a-null-despite-headless.md) | a batch takes `"despite_headless": null`, which alone gets 422 | fixed |
-| [1904](1904-move-to-the-senders-host-loses-packets.md) | a VM that moves to its sender's host loses that sender's packets for a moment | partly fixed |
+| [1904](1904-move-to-the-senders-host-loses-packets.md) | a VM that moves to its sender's host loses that sender's packets for a moment | fixed |
 | [1905](1905-newly-untracked-vm-sends-by-a-narrowed-rule.md) | a VM that becomes untracked sends by a rule in that was narrowed | fixed |
 | [1906](1906-late-untracked-answer-revives-a-flow.md) | an untracked server's first answer revives a UDP flow that a change of groups has closed | partly fixed |
 | [1907](1907-tracked-successor-is-read-as-untracked.md) | the tracked successor of a VM that became untracked cannot answer a host with no agent | fixed |

@@ -178,6 +178,20 @@ func (t *Table) Exception(tenant route.Tenant, k route.Key) (route.Route, bool) 
 	return r, r.Seq != 0 || r.State == route.Marker || r.State == route.Vacant
 }
 
+// MovingFrom returns the host that the feed still has for a VM of this host. It is zero once the cursor has passed the move.
+func (t *Table) MovingFrom(tenant route.Tenant, k route.Key) route.HostID {
+	if t.vms[k].placed <= t.cursor {
+		return 0
+	}
+	switch r, found := t.routes.Get(k); {
+	case !found:
+		return t.fleet.owner(tenant.Share(k))
+	case r.State == route.Announced:
+		return r.Host
+	}
+	return 0
+}
+
 // Senders returns the host whose block has an address, and the one that runs its VM. Zero is none.
 // A host that has yet to announce the VM does not count: it may still run an earlier one at that address.
 func (t *Table) Senders(tenant route.Tenant, k route.Key) (owner, at route.HostID) {

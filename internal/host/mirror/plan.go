@@ -74,7 +74,7 @@ type plan struct {
 	objects []route.Object          // those that have changed
 	closed  bool                    // some tenant has left the kernel
 
-	arrivals []Route // those that drop, for VMs of this host, in place of a way to another
+	arrivals map[Route]arrival // by the routes that are to drop their packets
 }
 
 func (p *plan) add(stage int, s Step) {

@@ -44,9 +44,7 @@ func (p *plan) compareException(k route.Key) {
 	case r.State == route.Announced:
 		p.set(t, t.exception(k), p.via(r.Host))
 	default:
-		if _, here := p.local[k]; here && t.sendsTo(k, p.shares).IsValid() {
-			p.arrivals = append(p.arrivals, t.exception(k).route(t.ID, netip.Addr{}))
-		}
+		p.noteArrival(t, k)
 		p.set(t, t.exception(k), netip.Addr{})
 	}
 }

@@ -52,6 +52,13 @@ func (w *twin) want(k route.Key, addr netip.Addr) answer {
 	return drop
 }
 
+// mayKeep reports whether a VM of this host that has no port may keep an answer: the feed has yet to bring its move from there.
+func (w *twin) mayKeep(k route.Key, old answer) bool {
+	tenant, _ := w.table.Tenant(k.Tenant())
+	from := neighbour(w.table.Neighbours(), w.table.MovingFrom(tenant, k))
+	return from.Up && old == answer{via: from.Addr}
+}
+
 // follow does the first so many steps of a plan, and looks at every address
 // after each. Steps that may go alongside each other are shuffled.
 func (w *twin) follow(t *rapid.T, most int) (finished bool) {
@@ -59,14 +66,23 @@ func (w *twin) follow(t *rapid.T, most int) (finished bool) {
 		w.hadVM[k.Tenant()] = true
 	}
 	maps.DeleteFunc(w.hadVM, func(id route.TenantID, _ bool) bool { _, known := w.table.Tenant(id); return !known })
-	type history struct{ old, new, beneath answer }
+	type history struct {
+		old, new, beneath answer
+		mayStay           bool
+	}
 	answers := map[route.Key]history{}
 	for k, addr := range addresses {
-		answers[k] = history{w.kernel.resolve(k.Tenant(), addr), w.want(k, addr), w.kernel.beneath(k.Tenant(), addr)}
+		answers[k] = history{w.kernel.resolve(k.Tenant(), addr), w.want(k, addr), w.kernel.beneath(k.Tenant(), addr), false}
 	}
 
 	afterStep := w.watchPrefixes()
 	steps := shuffle(t, w.mirror.Plan(w.now))
+	for k := range w.table.Ports() {
+		if h := answers[k]; h.new == drop && w.mayKeep(k, h.old) {
+			h.mayStay = true
+			answers[k] = h
+		}
+	}
 	for i, step := range steps[:min(most, len(steps))] {
 		w.kernel.do(step)
 		afterStep(t, steps[:i+1])
@@ -85,6 +101,9 @@ func (w *twin) follow(t *rapid.T, most int) (finished bool) {
 	}
 	for k, addr := range addresses {
 		got := w.kernel.resolve(k.Tenant(), addr)
+		if answers[k].mayStay && got == answers[k].old {
+			continue
+		}
 		if got != answers[k].new || got.port != 0 && w.kernel.beneath(k.Tenant(), addr) != drop {
 			t.Fatalf("%v ends at %v over %v, and not at %v, after %v", k, got, w.kernel.beneath(k.Tenant(), addr), answers[k].new, steps)
 		}
