@@ -560,6 +560,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1909](1909-newly-untracked-vm-loses-its-errors.md) | a VM that becomes untracked loses its ICMP errors to a host with no agent | fixed |
 | [2020](2020-changes-wait-for-the-lock-on-devices.md) | a host kept its old rules and routes while Linux held its lock on all devices | partly fixed |
 | [2021](2021-refused-source-hides-the-gateway.md) | a guest that also sent from an address which it may not use could not find its gateway | fixed |
+| [2100](2100-edits-read-every-label.md) | beside one dead host, a tenant's batch of rules stalls every control server | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

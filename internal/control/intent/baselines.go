@@ -1,7 +1,6 @@
 package intent
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -17,34 +16,15 @@ const baselineCost = 1024
 
 // keepBaselinesOfGroup comes just before an edit that lets more out of a group.
 func (s *State) keepBaselinesOfGroup(t *tenant, g *groupSet, reach Reach) {
-	senders, widened := map[route.SetID]route.SetID{}, map[route.SetID]bool{}
-	for _, set := range slices.AppendSeq([]*groupSet{g}, s.groups.dependents(g, route.KindCombination)) {
-		widened[set.ID] = true
+	senders := map[route.SetID]route.SetID{}
+	for _, set := range s.groups.setsWith(g) {
 		if set.vms > 0 {
 			senders[set.ID] = set.ID
 		}
-	}
-	var labels []route.Object
-	for o := range s.objects.Each(route.KindLabel) {
-		if o.ConcernsGroupsOf() == t.ID {
-			labels = append(labels, o)
-		}
-	}
-	slices.SortFunc(labels, func(a, b route.Object) int { return cmp.Compare(a.ID, b.ID) }) // all servers must choose the same sender
-	for _, o := range labels {
-		l, _ := o.Label()
-		if sent := l.Sent.Set(); widened[sent] { // the VM may come back to that set
-			senders[sent] = sent
-		} else if widened[l.Set.Set()] {
-			senders[sent] = l.Set.Set()
-		}
-	}
-	for o := range s.objects.Each(route.KindAlias) {
-		if o.Seq <= reach.Rules || o.ConcernsGroupsOf() != t.ID {
-			continue
-		}
-		if a, _ := o.Alias(); widened[a.Set] {
-			senders[a.ID] = a.Set
+		for label := range s.readings.labelsOf(set) {
+			if senders[label] != label && s.lacksBaseline(t, label, reach) {
+				senders[label] = set.ID
+			}
 		}
 	}
 	s.keepBaselines(t, senders, reach)

@@ -193,6 +193,11 @@ func (gs *groupStore) dependents(g *groupSet, kind route.Kind) iter.Seq[*groupSe
 	}
 }
 
+// setsWith returns a group, and then its combinations in order of id.
+func (gs *groupStore) setsWith(g *groupSet) []*groupSet {
+	return slices.AppendSeq([]*groupSet{g}, gs.dependents(g, route.KindCombination))
+}
+
 // forgetIDs is for a tenant whose sets have all been deleted.
 func (gs *groupStore) forgetIDs(tenant route.TenantID) {
 	deleted := func(yield func(*groupSet) bool) {

@@ -266,11 +266,11 @@ func (n *narrowing) regroup(v vm, groups route.Groups) {
 	n.countVM(groups, 1)
 	v.Groups = groups
 	n.s.vms.ReplaceOrInsert(v)
-	n.s.objects.Put(route.Label{Key: v.Key}.Object())
+	n.s.storeObject(route.Label{Key: v.Key}.Object())
 	if v.alias != 0 {
 		alias := route.Alias{Key: v.Key, ID: v.alias, Set: groups.Set()}.Object()
 		alias.Seq = n.t.Seq
-		n.s.objects.Put(alias)
+		n.s.storeObject(alias)
 	}
 	n.kept.RegroupedVMs = append(n.kept.RegroupedVMs, n.t.name+"/"+v.name)
 }

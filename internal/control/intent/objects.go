@@ -16,8 +16,16 @@ func (s *State) putObject(kind route.Kind, id uint64, body string) {
 	}
 	o := route.Object{Kind: kind, ID: id, Seq: s.nextSeq(), Body: body}
 	s.noteObject(kind, id)
-	s.objects.Put(o)
+	s.storeObject(o)
 	s.emit(o.Change())
+}
+
+// storeObject makes no change that hosts are sent.
+func (s *State) storeObject(o route.Object) {
+	old, _ := s.objects.Get(o.Kind, o.ID)
+	s.readings.count(old, -1)
+	s.readings.count(o, 1)
+	s.objects.Put(o)
 }
 
 // Object returns what putObject has stored.

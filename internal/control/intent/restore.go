@@ -62,6 +62,9 @@ func RestoreWith(r io.Reader, workers Workers) (*State, error) {
 		}
 	})
 	c.objectSet(&s.objects)
+	for _, o := range s.objects.Sorted() {
+		s.readings.count(o, 1)
+	}
 	var vms queue[vm]
 	var v vm
 	c.each(func() {

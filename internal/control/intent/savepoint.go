@@ -37,6 +37,7 @@ func (s *State) setSavepoint(ops []Op) {
 	before.markerQueue = s.markerQueue.Clone()
 	before.unconfirmed = s.unconfirmed.Clone()
 	before.ports.retired = s.ports.retired.Clone()
+	before.readings = s.readings.clone()
 	before.prefixes = s.prefixes.clone()
 	before.groups = s.groups.clone()
 	before.drainedAndEmpty = slices.Clone(s.drainedAndEmpty)

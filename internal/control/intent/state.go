@@ -53,6 +53,7 @@ type State struct {
 	hostsChanged route.Seq
 
 	objects  route.ObjectSet // all but tenants, hosts, prefixes and security groups: see objects.go
+	readings readingIndex    // of objects
 	prefixes prefixStore
 	groups   groupStore
 
@@ -177,6 +178,7 @@ func New() *State {
 		nodeKeys:    map[nodeName]Hash{},
 		keyring:     newKeyring(nil),
 		receipts:    newReceipts(),
+		readings:    newReadingIndex(),
 		prefixes:    newPrefixStore(),
 		groups:      newGroupStore(),
 		ports:       newPorts(),

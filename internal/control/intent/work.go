@@ -27,6 +27,7 @@ const (
 	groupWork     Work = 8  // for each group of a VM
 	dependentWork Work = 16 // for each combination or group that refers to a group which is set or deleted
 	entryWork     Work = 1  // for each rule that hosts compile for a combination, and each id that issueSetID may pass
+	labelWork     Work = 1  // for each label or alias that stands for a set of a group which is set
 	addressWork   Work = 17 // for an IPv6 address or CIDR
 )
 
@@ -58,7 +59,7 @@ func (s *State) weigh(ops []Op, atomic bool, answered map[int]bool) (finish func
 		return func() *api.Problem { return nil }
 	}
 	e := estimator{
-		view:     &State{header: s.header, PortMask: s.PortMask, prefixes: s.prefixes.clone(), groups: s.groups.clone()},
+		view:     &State{header: s.header, PortMask: s.PortMask, prefixes: s.prefixes.clone(), groups: s.groups.clone(), readings: s.readings.clone()},
 		tenants:  map[string]*tenant{},
 		atomic:   atomic,
 		answered: answered,
@@ -119,7 +120,7 @@ func (s *State) mayBeHeavy(op Op) bool {
 
 // An estimator goes through the ops of one command in order. It errs on the high side, as it takes every op to get as far as it can.
 type estimator struct {
-	view     *State             // has only the header, the mask, the prefixes and the groups
+	view     *State             // has only the header, the mask, the prefixes, the groups and the readings
 	tenants  map[string]*tenant // copies, with no bitmaps
 	atomic   bool
 	answered map[int]bool // the indexes of the ops whose keys have answers
@@ -263,11 +264,20 @@ func (e *estimator) replaceGroup(t *tenant, op api.Op) Work {
 			dependents++
 			return true
 		})
-		e.ofGroup[own] += dependentWork * Work(dependents)
+		e.ofGroup[own] += dependentWork*Work(dependents) + e.keepBaselinesOfGroup(old)
 		usualRules := t.security.cost / (t.security.groups + t.security.combinations)
 		work += entryWork * Work(min(min(dependents, t.security.combinations)*max(old.size.cost, usualRules), t.security.cost))
 	}
 	return work + e.ofGroup[own] + entryWork*Work(old.size.each[route.In]+old.size.each[route.Out])
+}
+
+func (e *estimator) keepBaselinesOfGroup(g *groupSet) (work Work) {
+	for _, set := range e.view.groups.setsWith(g) {
+		for range e.view.readings.labelsOf(set) {
+			work += labelWork
+		}
+	}
+	return work
 }
 
 func workOfRule(rule api.Rule) Work {
