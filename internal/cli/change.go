@@ -65,7 +65,7 @@ func (c Change) places() bool { return c.verb == api.Start || c.verb == api.Move
 // Problem says if the wait was in vain.
 func (cs Changes) Problem() string {
 	for _, c := range cs {
-		if why := c.unreached(); why != "" {
+		if why := c.unreached(); why != "" && c.superseded == "" {
 			return "the change is saved, but " + why
 		}
 	}

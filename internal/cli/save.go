@@ -19,7 +19,8 @@ type Timing struct {
 	ConvergedMS float64 `json:"converged_ms,omitempty"` // only if that was waited for, and came
 
 	waited     bool
-	waitFailed error // why no server said whether the write has converged
+	waitFailed error  // why no server said whether the write has converged
+	superseded string // what the write had set, if a later one has replaced that
 }
 
 // save sends one op, or several as an atomic batch under the first one's key. With wait, it returns once every host
@@ -28,6 +29,7 @@ func (c *Cluster) save(ctx context.Context, ops []api.Op, wait bool) ([]api.Resu
 	if wait {
 		_, _ = c.Status(ctx) // keeps the TLS handshake out of the times; a failure will show again
 	}
+	mayBeRepeat := ops[0].Key != ""
 	key := cmp.Or(ops[0].Key, rand.Text())
 	for i := range ops {
 		ops[i].Key = ""
@@ -43,6 +45,13 @@ func (c *Cluster) save(ctx context.Context, ops []api.Op, wait bool) ([]api.Resu
 	began := time.Now()
 	results, err := send(c.Client)
 	timing := Timing{SavedMS: msSince(began), waited: wait}
+	if err == nil && mayBeRepeat { // which gets its first answer, whatever has been done since
+		for i, r := range results {
+			if subject, is := c.isSuperseded(ctx, ops[i], r); is {
+				timing.superseded = subject
+			}
+		}
+	}
 	if err != nil || !wait {
 		return results, timing, err
 	}
@@ -62,9 +71,11 @@ func (c *Cluster) save(ctx context.Context, ops []api.Op, wait bool) ([]api.Resu
 
 func (t Timing) ranOut() bool { return t.waited && t.ConvergedMS == 0 && t.waitFailed == nil }
 
-// Problem says if the wait was in vain.
+// Problem says if the write no longer holds, or the wait was in vain.
 func (t Timing) Problem() string {
 	switch {
+	case t.superseded != "":
+		return fmt.Sprintf("the change was saved, but %s has been changed since; to make it again, use a new key", t.superseded)
 	case t.waitFailed != nil:
 		return fmt.Sprintf("the change is saved, but the wait for it failed (%v); see 'perch status'", t.waitFailed)
 	case t.ranOut():
