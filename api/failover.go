@@ -255,6 +255,14 @@ func withPortAdvice(err error, server *url.URL) error {
 	return fmt.Errorf("%w (the URL has no port, which means 443: a control server is usually at https://%s)", err, net.JoinHostPort(server.Hostname(), "7400"))
 }
 
+// identify sets the headers that every request has.
+func (c *Client) identify(req *http.Request) {
+	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
+	if known := max(c.cfg.KnownRoster, c.Directory().Version); known != 0 {
+		req.Header.Set(KnownRosterHeader, strconv.FormatUint(known, 10))
+	}
+}
+
 // attempt sends r to one server, once.
 func (c *Client) attempt(t *transfer, server int, r request) outcome {
 	defer t.end()
@@ -266,10 +274,7 @@ func (c *Client) attempt(t *transfer, server int, r request) outcome {
 	if err != nil {
 		return outcome{server: server, err: err}
 	}
-	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
-	if known := max(c.cfg.KnownRoster, c.Directory().Version); known != 0 {
-		req.Header.Set(KnownRosterHeader, strconv.FormatUint(known, 10))
-	}
+	c.identify(req)
 	if r.body != nil {
 		req.Header.Set("Content-Type", "application/json")
 	}

@@ -93,7 +93,7 @@ func (s *stream) follow(ctx context.Context, c *Client, server int) error {
 	if err != nil {
 		return err
 	}
-	req.Header.Set("Authorization", "Bearer "+c.cfg.Token)
+	c.identify(req)
 	resp, err := c.http.Do(req)
 	if err != nil {
 		return withPortAdvice(err, req.URL)

@@ -90,3 +90,18 @@ func TestAClientOutlivesTheServersThatItWasGiven(t *testing.T) {
 		t.Errorf("a call got %v", err)
 	}
 }
+
+// Bug 2061.
+func TestAWatchPassesOverAFounderWhoseDiskHasGoneBack(t *testing.T) {
+	t.Parallel()
+	c := cluster(t, func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get(KnownRosterHeader) != "7" {
+			t.Error("the watch does not say which roster it knows")
+		}
+		answers(503)(w, r)
+	}, answers(410))
+	c.cfg.KnownRoster = 7
+	if err := c.Watch(t.Context(), Watch{}); StatusOf(err) != 410 {
+		t.Errorf("got %v", err)
+	}
+}
