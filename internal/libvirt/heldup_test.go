@@ -304,6 +304,17 @@ func TestAnAbortedMigrationUndoesNoParkOrStop(t *testing.T) {
 	w.settlesOn("parked", "missing")
 }
 
+// Bug 2062.
+func TestAnAbortedMigrationUndoesNoMove(t *testing.T) {
+	w, one, _, _ := newWorld(t)
+	one.become(virt.DomainPaused, int32(virt.DomainPausedMigration), virt.DomainEventSuspended, int32(virt.DomainEventSuspendedMigrated))
+	w.pass(2)
+	w.do(api.Op{Verb: api.Move, VM: "a", Host: "host-3"})
+	w.pass(2)
+	one.resume()
+	w.settlesOn("host-3", "host-1")
+}
+
 // outliveHistory makes so many changes that the history has no earlier one.
 func (w *world) outliveHistory() {
 	w.do(api.Op{Verb: api.Start, VM: "busy", Host: "host-3"})

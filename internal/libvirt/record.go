@@ -26,7 +26,7 @@ type record struct {
 	Overtaken bool
 	// Migrating says that the domain was paused for a migration, while this host had the VM.
 	Migrating bool
-	// Resumed says that the arrival is only the failure of that migration. It then gives way to any operator's park or stop.
+	// Resumed says that the arrival is only the failure of that migration. It then gives way to any operator's move, park or stop.
 	Resumed bool
 	// Behind says that the claim is from before a restore, whose backup may have changes of the VM that this host never heard of.
 	Behind bool
