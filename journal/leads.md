@@ -13,7 +13,6 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U31, U46, 643 | Recovery took 15.6 s; changes took 17 s after a heal, and 3.27 s in `cuts`. [Run 30](outside-checks.md) had no late change in `cuts`, but such collapses in two other workloads. In one, the reflectors were measured to get under half of their usual processor time | Give the servers and reflectors cores of their own, and repeat it |
 | U42 | A cold start on 19 machines had 48 wrong answers | Repeat it with delay on the links |
 | U44 | One flow went to two VMs, in starved runs. [In three records](outside-checks.md), 1,156 of 1,266 came with other signs of a host that had not converged | Find one in a run that misses no deadline |
-| | By reading, `HostsLeft` finds no old host for a move that is repeated with no key, so its wait can end before all hosts check that host's sources | Script it, as for bug 1831 |
 | U60 | With 0.6 s for every sync, a change of a VM's groups got 504 once in six, while moves succeeded | It first waits up to 1 s for a barrier and a rehearsal. Run `slow-disks-fail-no-request` with `CASE=groups` |
 | U45 | Servers lost their leader when all reflectors restarted | One run of `no-reflector-left` with 120,000 VMs on 400 hosts had no election. Repeat it with 4,000 hosts on a quiet machine |
 | U52 | A trace by address walks its tenant's VMs under the lock that writes need | With 400,000 VMs it took 23 to 40 ms on a crowded machine, which breaks no deadline. Walk a copy |
@@ -22,7 +21,6 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | 1001 | Fixed in commits that were lost. Nothing is known of it | None |
 | | `devices-come-and-go-during-a-listing` failed one run of two after the fix of bug 1481. A restarted agent still asks Linux once about each port before its first plan | Time `Read` while devices come and go |
 | | A VM in no group is tracked, cannot be made `untracked`, and each new flow takes a lock of the whole host. The one loss that was found is [bug 1622](bugs/1622-open-vms-answers-are-dropped.md) | Time an open UPF with many flows |
-| | By reading, a gateway still prefers its router's default route to its own. So it loses an API that only a management network's default route reaches | Script it. A route for the API's addresses avoids it |
 | | By reading, `countHop` lowers IPv6's hop limit with no `BPF_F_RECOMPUTE_CSUM`, and DHCPv6 gives no NoPrefixAvail for an IA_PD. klibc's ipconfig and connman are untried | A NIC that gives whole checksums; those clients |
 | | An interface that passes between two domains of one host could be taken by a late park. By reading, its arrival now gives it a new seq, which ends that park | Script it |
 | | Parks and returns of a VM with many prefixes are not weighed. With 16,384 that each have other VMs, a host's plan had 16,385 steps, and took 0.48 s for a park and 0.13 s for a return. A move took one step. A repeated batch pays again for the ops that it has saved | A flood of each |
@@ -31,21 +29,18 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | At a load average of over 200, `TestABadTrunkEndsAndHarmsNobodyElse` failed once. It reads a connection's last words, which a close can overtake | Have it wait for the words |
 | | Seven batches with a move and a change of groups got 504 on a crowded machine, while restarted hosts were silent. By reading, they wait 2 s for those hosts and 1 s for the fleet, which leaves 1 s for the commits. A script with two hosts that die in turn did not show it | `checks/record/run.sh 12 --faults pods --pods 2 --tangle 8 --seconds 120` |
 | | SCTP to an IPv6 prefix's address timed out once the VMs were in groups, and IPv6 SCTP with an MTU of 9,000 stalled for 3 s | Capture it |
-| | `perch vm move --key K`, repeated after a later move, prints the first answer as if it were the present state | Read the VM, as for bug 1501 |
-| | By a second reader: `TestAGatewayOnAHeadlessHostComesBack` no longer checks both members | Tighten them |
 | | With the race detector at a load average of some 400, a move beside the flood of `TestABadTrunkEndsAndHarmsNobodyElse` took over 3 s in 3 runs of 20. `mostBulk` counts bytes, so 8 million records can queue ahead of other hosts. That is about 0.5 s of processor time | Bound the records of each trunk |
 | | A failed write closes a session before the peer's reason is read, so the log says "broken pipe" | Read once more |
 | | For 1.6 s after a restored server starts, hosts that are long dead are `unknown`, and starts on them get 200. A group that a restore narrows keeps its backup's `seq` | Script them |
-| | By reading: `MarkReturns` reads the state before the barrier. `Watch` sends no `Perch-Known-Roster`. A gateway's clean stop beside a headless member may spend its 4 s on the first prefix | Script them |
+| | By reading: `MarkReturns` reads the state before the barrier. A gateway's clean stop beside a headless member may spend its 4 s on the first prefix | Script them |
 | | By reading: a reflector's stale `groups` file, after going back to 87a1b11d and upgrading again, may bring back bug 1805. An override, or new reflectors, forget deleted groups, and a later restore would not warn | Script them |
 | | At load averages of 110 to 860, writes got 504 for seconds after a control server was replaced, and a host with no fault was refused a move | `checks/record/run.sh 101 --faults mixed --pods 2`, on a quiet machine |
 | | By reading, filters in a shared tc block, and a `clsact` filter on `perch0`, go unnoticed | Script them |
 | | One of 12 moves with a late port lost 9 packets from a third host | Run it again |
-| | By reading: a gateway with another `--prefix` keeps announcing a default gateway's other exits if groups block UDP 7430 between them. A restore may put a gateway back in a prefix whose removal and return it missed. An aborted migration still undoes a `vm move` that was made during the pause | Script them |
-| | `TestAGatewayReadsItsTenantFromASlowAPI` would still pass if `step` went back to a fixed timeout | Have it call `step` |
+| | By reading: a gateway with another `--prefix` keeps announcing a default gateway's other exits if groups block UDP 7430 between them. A restore may put a gateway back in a prefix whose removal and return it missed | Script them |
 | | By reading: a tracked server's `in` is narrowed to another group while its client's host has no agent. Its answers in a flow that exists leave unsettled, and that host passes them by the old rule, though the wait got 200 | Script it |
 | | A host with no agent once passed ICMP errors that both states forbid, to a client that had just become tracked. Errors were dropped where one state allows them as related and the other by a rule | Add errors to that table |
-| | A gateway that went back to 87a1b11d with no boot kept its routes that throw and their rules, so a prefix that was deleted then stayed cut off. Once, no IPv6 flow came in just after nested prefixes were set | Script them |
+| | Once, no IPv6 flow came in by a gateway just after nested prefixes were set | Script it |
 
 ## Tried again, and not seen
 

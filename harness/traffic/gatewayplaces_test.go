@@ -104,7 +104,7 @@ func TestAGatewayOnAHeadlessHostComesBack(t *testing.T) {
 	b.within(patience, "the gateway had its router again", func() bool { return strings.Contains(b.run(b.one.guest, "ip route show table 112"), "default via") })
 	b.within(withdrawal, "it was back in the prefix", func() bool {
 		p, err := b.client.Prefix(t.Context(), "blue", "default")
-		return err == nil && slices.Contains(p.Via, "gw-1")
+		return err == nil && slices.Equal(slices.Sorted(slices.Values(p.Via)), []string{"gw-1", "gw-2"})
 	})
 	b.setUplink(b.two, "down")
 	b.awaitOnly(b.one)
@@ -244,4 +244,34 @@ func TestAWayOutInsideAVMsPrefixLeadsOut(t *testing.T) {
 	b.within(patience, "the hole had gone", func() bool {
 		return !strings.Contains(b.run(b.one.guest, "ip rule")+b.run(b.one.guest, "ip route show table 112"), partner.String())
 	})
+}
+
+// Bug 2063.
+func TestAGatewayReachesTheAPIByItsOwnDefaultRoute(t *testing.T) {
+	b := newTwoGateways(t)
+	b.endService(b.one, syscall.SIGKILL)
+	admin := netip.MustParseAddr("198.18.0.1")
+	b.cable(stranger, "admin", b.one.guest, "admin")
+	b.number(stranger, "admin", admin)
+	b.number(b.one.guest, "admin", admin.Next())
+	b.shell(b.one.guest, "ip route replace default via %v; echo 2 >/proc/sys/net/ipv4/conf/admin/rp_filter", admin)
+	b.run(b.router, "ip rule add priority 1 iif %s to %v blackhole", b.one.uplink, b.ip(stranger))
+	b.startService(&b.one)
+	b.catchUp()
+}
+
+// Bug 2064.
+func TestAGatewayThatStopsKeepsThePrefixesRoutesOnlyIfItCarries(t *testing.T) {
+	b := newTwoGateways(t)
+	b.setPrefix("blue/partner", "100.64.1.0/24", "gw-2")
+	b.setPrefix("blue/pool", "100.64.0.0/16", "vm")
+	routes := func(g gatewayVM) int {
+		return strings.Count(b.run(g.guest, "ip route show table 112 proto 112"), "100.64.")
+	}
+	b.within(patience, "each gateway had a route and a hole", func() bool { return routes(b.one) == 2 && routes(b.two) == 2 })
+	b.endService(b.one, syscall.SIGTERM)
+	b.endService(b.two, syscall.SIGTERM)
+	if routes(b.one) != 0 || routes(b.two) != 2 {
+		t.Errorf("the gateway in no prefix keeps %d routes, and the other %d", routes(b.one), routes(b.two))
+	}
 }

@@ -429,7 +429,17 @@ func (g *gateway) stop() error {
 		g.report(err)
 	}
 	g.stale = true
-	return g.step(out)
+	return errors.Join(g.step(out), g.dropIdleRoutes())
+}
+
+// dropIdleRoutes removes the routes of prefixes if the VM is in no exit, and so forwards nothing.
+// They would go stale, and the next process may be of release 87a1b11d, which never removes them.
+func (g *gateway) dropIdleRoutes() error {
+	if g.device == 0 || slices.ContainsFunc(g.tenant.Exits, func(p api.Prefix) bool { return roleIn(p, g.VM) != out }) {
+		return nil
+	}
+	_, err := g.forwarded.set(g.device, []netip.Prefix{g.tenant.CIDR})
+	return errors.Join(err, g.holes.set(g.device, nil))
 }
 
 // leaveUnaided comes before the others are asked, since this process will not be there to hear what they took it out of.

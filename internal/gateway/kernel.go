@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/netip"
 	"slices"
+	"sync"
 	"syscall"
 
 	"github.com/vishvananda/netlink"
@@ -31,13 +32,41 @@ const (
 	lastResortHops = 255
 	// apiMark is on the packets that go to the API, which so use routersTable.
 	apiMark = 112
+	// mainTableMark is on those that use the machine's own routes instead, even a default one.
+	mainTableMark = 113
 )
 
-// AvoidTenant is a Control function for the connections to the API. It keeps them out of the tenant's routes.
+// AvoidTenant returns a Control function for the connections to the API. It keeps them out of the tenant's routes.
 // Otherwise a prefix that covers a server's address would cut the gateway off, even from the news of its deletion.
-func AvoidTenant(_, _ string, socket syscall.RawConn) (err error) {
-	closed := socket.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, apiMark) })
-	return cmp.Or(closed, err)
+//
+// A router and a management network may each give a default route, and nothing says which leads to the API. So the dials of a server take turns.
+func AvoidTenant() func(network, address string, socket syscall.RawConn) error {
+	var mu sync.Mutex
+	dials := map[string]int{}
+	return func(_, address string, socket syscall.RawConn) (err error) {
+		mu.Lock()
+		dials[address]++
+		isSecond := dials[address]%2 == 0
+		mu.Unlock()
+		mark := apiMark
+		if isSecond && hasOwnRouteTo(address) {
+			mark = mainTableMark
+		}
+		closed := socket.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_MARK, mark) })
+		return cmp.Or(closed, err)
+	}
+}
+
+// hasOwnRouteTo reports whether the main table leads to an ip:port, other than through Perch.
+func hasOwnRouteTo(address string) bool {
+	server, err := netip.ParseAddrPort(address)
+	if err != nil {
+		return false
+	}
+	routes, _ := netlink.RouteGetWithOptions(server.Addr().AsSlice(), &netlink.RouteGetOptions{Mark: mainTableMark}) // it fails if there is none
+	return slices.ContainsFunc(routes, func(r netlink.Route) bool {
+		return r.Table == unix.RT_TABLE_MAIN && !r.Gw.Equal(ipv4.nextHop.AsSlice()) && !r.Gw.Equal(ipv6.nextHop.AsSlice())
+	})
 }
 
 // mayChangeRoutes finds that out by deleting a route that does not exist.

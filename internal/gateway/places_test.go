@@ -396,20 +396,25 @@ func TestANewGatewayKnowsOneThatHasEnded(t *testing.T) {
 	})
 }
 
-// Bug 1833. The read takes four requests.
+// Bug 1833. The read takes five requests.
 func TestAGatewayReadsItsTenantFromASlowAPI(t *testing.T) {
 	s := newSite(t)
 	s.mu.Lock()
 	s.delay = patience * 3 / 10
 	s.mu.Unlock()
-	one := s.boot("one")
+	one := s.boot("three")                                                               // which has no address, and so no interface here
+	for _, routes := range []*table{&one.forwarded, &one.announced, &one.holes.routes} { // so a step leaves Linux alone
+		routes.known = true
+		routes.marked = true
+	}
+	one.holes.hasRules = true
 	var err error
 	for try := 0; try < 20 && one.stale; try++ {
-		ctx, cancel := one.withPatience()
-		err = one.refresh(ctx)
-		cancel()
+		err = one.step(out)
 	}
-	s.must(err)
+	if one.stale {
+		t.Fatal(err)
+	}
 }
 
 // Bug 1827.

@@ -560,6 +560,11 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1909](1909-newly-untracked-vm-loses-its-errors.md) | a VM that becomes untracked loses its ICMP errors to a host with no agent | fixed |
 | [2020](2020-changes-wait-for-the-lock-on-devices.md) | a host kept its old rules and routes while Linux held its lock on all devices | partly fixed |
 | [2021](2021-refused-source-hides-the-gateway.md) | a guest that also sent from an address which it may not use could not find its gateway | fixed |
+| [2060](2060-repeat-passes-for-the-present.md) | a command that is repeated with its key passes its first answer off as the present state | fixed |
+| [2061](2061-watch-stays-on-a-founder-that-went-back.md) | a watch stays on a first server whose disk has gone back, and misses every change | fixed |
+| [2062](2062-aborted-migration-undoes-a-move.md) | an aborted migration undoes a move | fixed |
+| [2063](2063-routers-default-route-cuts-a-gateway-from-the-api.md) | a router's default route cuts a gateway from an API that only its own default route reaches | fixed |
+| [2064](2064-gateway-that-goes-back-keeps-its-holes.md) | a gateway that goes back to 87a1b11d with no boot keeps the routes of deleted prefixes | fixed |
 | [2100](2100-edits-read-every-label.md) | beside one dead host, a tenant's batch of rules stalls every control server | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |

@@ -38,7 +38,7 @@ token. Run two for each tenant; see docs/gateway.md.`,
 			return err
 		}
 		config.StateDir = cmp.Or(config.StateDir, filepath.Dir(config.RoutesFile))
-		target.Control = gateway.AvoidTenant
+		target.Control = gateway.AvoidTenant()
 		cluster, err := cli.Connect(*target)
 		if err != nil {
 			return err
