@@ -36,6 +36,13 @@ func (f *Fleet) AwaitPorts(ctx context.Context, placed []route.Placement, left .
 	})
 }
 
+// NewlyAbsent is that of the tally.
+func (f *Fleet) NewlyAbsent() map[route.HostID]route.Seq {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.tally.NewlyAbsent()
+}
+
 // AwaitUnlessDown waits until each host has its seq, or is down. So unlike Await, it
 // waits for a headless one, to which others still send. It returns false if ctx ends first.
 func (f *Fleet) AwaitUnlessDown(ctx context.Context, needed []route.Placement) bool {

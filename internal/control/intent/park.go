@@ -68,3 +68,32 @@ func (s *State) HostsLeft(changes []route.Seq) (search func() []route.Placement)
 		return left
 	}
 }
+
+// MissedDepartures is HostsLeft for every earlier change of the same addresses. It looks only
+// for some hosts, and only after the last change that each is known to have.
+func (s *State) MissedDepartures(changes []route.Seq, hosts map[route.HostID]route.Seq) (search func() []route.Placement) {
+	history := s.history.view()
+	return func() (left []route.Placement) {
+		changed := map[route.Key]route.Seq{}
+		var last route.Seq
+		for _, seq := range changes {
+			if history.first <= uint64(seq) && uint64(seq) < history.next {
+				key := history.at(uint64(seq)).Key
+				changed[key] = max(changed[key], seq)
+				last = max(last, seq)
+			}
+		}
+		after := last
+		var sought route.HostSet
+		for h, has := range hosts {
+			after = min(after, has)
+			sought.Add(h)
+		}
+		for seq := max(uint64(after)+1, history.first); seq < uint64(last); seq++ {
+			if e := history.at(seq); e.From != e.To && sought.Has(e.From) && hosts[e.From] < e.Seq && e.Seq < changed[e.Key] {
+				left = append(left, route.Placement{Seq: e.Seq, Host: e.From})
+			}
+		}
+		return left
+	}
+}

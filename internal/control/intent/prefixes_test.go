@@ -274,6 +274,35 @@ func TestAChangeOfAParkedVMNeedsTheHostThatItLeft(t *testing.T) {
 	}
 }
 
+// Bug 2065.
+func TestALaterChangeOfAnAddressNeedsTheHostThatHasMissedItsDeparture(t *testing.T) {
+	successor := start(9, 3)
+	for _, steps := range [][]api.Op{
+		{vmOp(api.Stop, 1, "")}, {vmOp(api.Park, 1, "")}, {vmOp(api.Move, 1, "host-2")}, {vmOp(api.Move, 1, "host-3")}, {vmOp(api.Stop, 1, ""), successor},
+	} {
+		s := withVMs(3)
+		first := do(s, vmOp(api.Move, 1, "host-2")).VM
+		moved := route.Seq(first.Seq)
+		other := route.Seq(do(s, vmOp(api.Move, 2, "host-3")).VM.Seq)
+		var last route.Seq
+		for _, op := range steps {
+			if op.Verb == api.Start {
+				op.Address = first.Address.String()
+			}
+			last = route.Seq(do(s, op).VM.Seq)
+		}
+		needs := func(change, has route.Seq) []route.Placement {
+			return s.MissedDepartures([]route.Seq{change}, map[route.HostID]route.Seq{1: has})()
+		}
+		if left := needs(last, moved-1); !slices.Equal(left, []route.Placement{{Host: 1, Seq: moved}}) {
+			t.Errorf("a wait for %v needs %v", steps, left)
+		}
+		if left := append(needs(last, moved), needs(other, 0)...); len(left) > 0 {
+			t.Errorf("a wait needs %v, which has the move or never had the VM", left)
+		}
+	}
+}
+
 // Bug 1667.
 func TestAWaitNeedsTheAbsentHostThatAMemberLeftInTwoSteps(t *testing.T) {
 	move, park := vmOp(api.Move, 2, "host-2"), vmOp(api.Park, 2, "")

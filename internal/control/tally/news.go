@@ -37,20 +37,40 @@ func (t *Tally[R]) KnownUp(h route.HostID, seq route.Seq) bool {
 	return t.confirmedByAll(h, seq, func(s *source) *listing { return &s.up })
 }
 
+// isOldNews reports whether every report that there is was made in the knowledge that h is in one of the verdicts' sets.
+func (t *Tally[R]) isOldNews(h route.HostID, set func(*source) *listing) bool {
+	t.sumUp()
+	for _, s := range t.sources {
+		knows := s.counts && set(s).hosts.Has(h) && s.least >= set(s).since[h]
+		if s.least != hearsNobody && !knows {
+			return false
+		}
+	}
+	return t.allHeard
+}
+
+// NewlyAbsent returns the absent hosts whose packets some others may not check yet, each with the last change that it is known to have.
+func (t *Tally[R]) NewlyAbsent() map[route.HostID]route.Seq {
+	hosts := map[route.HostID]route.Seq{}
+	for h := range t.absence.Hosts.All() {
+		if t.leftOut(h) && !t.isOldNews(h, func(s *source) *listing { return &s.absent }) {
+			hosts[h] = t.Furthest(h)
+		}
+	}
+	return hosts
+}
+
 // confirmedByAll reports whether every host that is waited for has settled a seq, which must
 // have converged, while it went by some reflector's verdicts that have h in one of their sets.
 func (t *Tally[R]) confirmedByAll(h route.HostID, seq route.Seq, set func(*source) *listing) bool {
 	t.sumUp()
 	var listers []*source
-	oldNews := t.allHeard // every report that there is was made in that knowledge
 	for _, s := range t.sources {
-		lists := s.counts && set(s).hosts.Has(h)
-		if lists {
+		if s.counts && set(s).hosts.Has(h) {
 			listers = append(listers, s)
 		}
-		oldNews = oldNews && (s.least == hearsNobody || lists && s.least >= set(s).since[h])
 	}
-	if oldNews || len(listers) == 0 {
+	if len(listers) == 0 || t.isOldNews(h, set) {
 		return len(listers) > 0
 	}
 	for _, other := range t.registered {

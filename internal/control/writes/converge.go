@@ -49,16 +49,25 @@ func (w *Writer) awaitHere(ctx context.Context, ops []api.Op, reply intent.Reply
 	if !w.machine.Await(ctx, reply.Seq) {
 		return false
 	}
+	return w.fleet.Await(ctx, reply.Seq) && w.awaitPorts(ctx, ops, reply.Results, w.hostsLeft(reply.Results)) &&
+		w.awaitPrefixHosts(ctx, reply.Results) && w.awaitGroupHosts(ctx, ops, reply.Results)
+}
+
+// hostsLeft returns the hosts that may still have an old copy of a changed VM, once all that are up have the changes.
+func (w *Writer) hostsLeft(results []api.Result) []route.Placement {
 	var changes []route.Seq
-	for i, r := range reply.Results {
-		if r.VM != nil && ops[i].Verb != api.Start {
+	for _, r := range results {
+		if r.VM != nil {
 			changes = append(changes, route.Seq(r.VM.Seq))
 		}
 	}
-	var search func() []route.Placement
-	w.machine.Read(func(state *intent.State) { search = state.HostsLeft(changes) })
-	left := search()
-	return w.fleet.Await(ctx, reply.Seq) && w.awaitPorts(ctx, ops, reply.Results, left) && w.awaitPrefixHosts(ctx, reply.Results) && w.awaitGroupHosts(ctx, ops, reply.Results)
+	absent := w.fleet.NewlyAbsent()
+	var latest, earlier func() []route.Placement
+	w.machine.Read(func(state *intent.State) {
+		latest = state.HostsLeft(changes)
+		earlier = state.MissedDepartures(changes, absent)
+	})
+	return append(latest(), earlier()...)
 }
 
 // awaitPorts is Fleet.AwaitPorts for the starts and moves among some ops. A VM that gets a new seq on the same host is waited for afresh.
