@@ -71,6 +71,8 @@ type hints struct {
 
 	// unwatched says that events may have been missed, and that the saved records do not make up for those yet.
 	unwatched bool
+	// flawed says that the domain's metadata cannot be read. That can last, and must not cast doubt on other domains' arrivals.
+	flawed bool
 }
 
 func (h *hints) noteLifecycle(kind virt.DomainEventType, detail int32, now time.Duration) {
@@ -266,10 +268,11 @@ func (f *follower) describe() (d Domain, attachments map[string]attachment, s do
 	if err != nil {
 		return d, nil, s, err
 	}
-	if d, err = ParseDomain(text); err != nil {
-		f.hints.Lock()
-		defer f.hints.Unlock()
-		f.hints.unwatched = false // this can last, and must not cast doubt on other domains' arrivals
+	d, err = ParseDomain(text)
+	f.hints.Lock()
+	f.hints.flawed = err != nil
+	f.hints.Unlock()
+	if err != nil {
 		return d, nil, s, err
 	}
 	f.warnOfMetadata(d)

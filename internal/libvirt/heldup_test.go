@@ -360,13 +360,17 @@ func TestALostVMComesBackThoughItsHostHasJustParkedItsNamesake(t *testing.T) {
 	w.settlesOn("host-1")
 }
 
-// Bug 1822.
+// Bugs 1822 and 2069.
 func TestADomainWithFlawedMetadataCountsAsWatched(t *testing.T) {
 	w, one, _, _ := newWorld(t)
 	one.stopService()
 	w.vms[0].Tenant = ""
 	one.startService()
-	if err := one.follower.observe(); err == nil || one.follower.hints.unwatched {
-		t.Errorf("unwatched is %v, after the error %v", one.follower.hints.unwatched, err)
+	one.start()
+	w.pass(10)
+	d := &domains{service: &service{machine: one.follower.machine}, followers: map[virt.UUID]*running{testDomain.UUID: {follower: one.follower}}}
+	d.noteWatched()
+	if until := d.machine.memory.watchedUntil(d.machine.boot); one.failure == nil || until != w.now-checkInterval {
+		t.Errorf("at %v it has watched until %v, after the error %v", w.now, until, one.failure)
 	}
 }

@@ -37,10 +37,10 @@ func (d *domains) noteWatched() {
 	until := d.machine.now() - checkInterval // an event may be on its way
 	for _, f := range d.followers {
 		f.hints.Lock()
-		if f.hints.arrivedAt != 0 {
+		if f.hints.arrivedAt != 0 && !f.hints.flawed {
 			until = min(until, f.hints.arrivedAt)
 		}
-		if f.hints.unwatched {
+		if f.hints.unwatched && !f.hints.flawed {
 			until = min(until, f.missedSince)
 		}
 		f.hints.Unlock()
