@@ -156,7 +156,8 @@ Then:
   - repeat the stops, moves and starts since the backup. Give each start its
     --groups, and the --address, --port and --mac that its guest has;
   - remove the hosts that you had removed since: they are back;
-  - join the hosts that came since afresh, with a new invitation.
+  - join the hosts that came since afresh, with a new invitation. Keep libvirt/
+    when you empty their node directories.
 
 %s now leads to the new server, with a new admin's token.
 `, r.HowToStart(), r.Client)
