@@ -242,8 +242,24 @@ func TestAWayOutInsideAVMsPrefixLeadsOut(t *testing.T) {
 
 	b.converge(api.Op{Verb: api.DeletePrefix, Tenant: "blue", Name: "sites"})
 	b.within(patience, "the hole had gone", func() bool {
-		return !strings.Contains(b.run(b.one.guest, "ip rule")+b.run(b.one.guest, "ip route show table 112"), partner.String())
+		return !strings.Contains(b.run(b.one.guest, "ip rule"), "iif eth0") && !strings.Contains(b.run(b.one.guest, "ip route show table 112"), partner.String())
 	})
+}
+
+// Bug 2068.
+func TestStandbyGatewaysInsideAVMsPrefixLeadOut(t *testing.T) {
+	b := newTwoGateways(t)
+	partner := lan(internet).Masked()
+	around := netip.PrefixFrom(internet, partner.Bits()-1).Masked().String()
+	b.start("blue/vpn", "host-3")
+	b.converge(api.Op{Verb: api.PutPrefix, Tenant: "blue", Name: "partner", CIDR: partner.String(), Via: api.ListOf("vpn"), Standby: api.ListOf("gw-1", "gw-2")})
+	b.setPrefix("blue/sites", around, "vm")
+	b.awaitRoute("blue", around, b.one, b.two)
+	b.converge(op(api.Park, "blue/vpn", ""))
+	for _, g := range []gatewayVM{b.one, b.two} {
+		b.within(patience, "it had a hole", func() bool { return strings.Contains(b.run(g.guest, "ip route show table 112"), "throw") })
+	}
+	b.talk("by the standbys")
 }
 
 // Bug 2063.

@@ -26,6 +26,15 @@ func (g *gateway) hearClaim(m message) {
 		g.foreign.claims[m.from] = m.place.Prefix
 		g.stale = true
 	}
+	for name := range g.tenant.Peers {
+		if g.tenant.Gateways[name] == m.from { // It has been given another first exit. As a peer it would seem silent, and be taken out of that.
+			delete(g.tenant.Peers, name)
+			delete(g.tenant.Gateways, name)
+			g.tenant.Foreign[name] = m.from
+			g.unsaved = true
+			g.stale = true
+		}
+	}
 }
 
 // readForeign checks the claims, and finds the VMs that are to hear this gateway's.

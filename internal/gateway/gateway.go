@@ -81,7 +81,7 @@ type gateway struct {
 	host      ownHost
 	port      ownPort
 	foreign   foreigners
-	inwardVMs map[string]bool // those of the inward prefixes, at the last read
+	inwardVMs map[string]bool // those of the inward prefixes and of any inside them, at the last read
 
 	hadRouter bool
 	trouble   string // what the log last said was wrong
@@ -401,7 +401,7 @@ func (g *gateway) setRoutes(hasRouter bool) error {
 		all, served = g.tenant.routes()
 		holes = g.tenant.Holes
 	}
-	noHoles := g.holes.set(g.device, holes)
+	noHoles := g.holes.set(g.device, holes, g.tenant.Nested)
 	_, notForwarded := g.forwarded.set(g.device, all)
 	// Perch drops what a VM that is not in the prefix sends from outside, so only one that is may draw the router's packets.
 	if !hasRouter || !g.tenant.lists(g.VM) || g.isCutOff() {
@@ -439,7 +439,7 @@ func (g *gateway) dropIdleRoutes() error {
 		return nil
 	}
 	_, err := g.forwarded.set(g.device, []netip.Prefix{g.tenant.CIDR})
-	return errors.Join(err, g.holes.set(g.device, nil))
+	return errors.Join(err, g.holes.set(g.device, nil, false))
 }
 
 // leaveUnaided comes before the others are asked, since this process will not be there to hear what they took it out of.

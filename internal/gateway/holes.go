@@ -13,14 +13,14 @@ import (
 )
 
 // A prefix that leads out can lie inside one that leads in, whose route would send its packets back into the tenant.
-// So it gets a hole in the forwarding table: a route that throws, and then a rule by which the tenant's packets use the routers' routes.
-// What a router sends there finds no route, and so cannot circle.
+// So while there is such a prefix, a rule has all packets from the tenant try the routers' routes first.
+// Unless a plain VM serves it, it also gets a hole in the forwarding table: a route that throws. What a router sends there finds no route, and so cannot circle.
 
-// holePriority is that of the rule for the forwarding table. Linux puts a later rule behind those of its priority.
-const holePriority = 113
+// outwardPriority is ahead of that of the rule for the forwarding table.
+const outwardPriority = 112
 
-// holesIn returns the CIDRs of the prefixes that are not inward, and lie inside one that is.
-func holesIn(inwards []inward, prefixes []api.Prefix) (holes []netip.Prefix) {
+// nestedIn returns the prefixes that are not inward, and lie inside one that is.
+func nestedIn(inwards []inward, prefixes []api.Prefix) (nested []api.Prefix) {
 	isInward := map[netip.Prefix]bool{}
 	for _, p := range inwards {
 		isInward[p.CIDR] = true
@@ -28,70 +28,79 @@ func holesIn(inwards []inward, prefixes []api.Prefix) (holes []netip.Prefix) {
 	for _, p := range prefixes {
 		for bits := p.CIDR.Bits() - 1; bits > 0 && !isInward[p.CIDR]; bits-- {
 			if isInward[netip.PrefixFrom(p.CIDR.Addr(), bits).Masked()] {
-				holes = append(holes, p.CIDR)
+				nested = append(nested, p)
 				break
 			}
 		}
 	}
-	return holes
+	return nested
 }
 
 // leadsToPlainVM reports whether a prefix's packets go to a VM that is no gateway. A hole would cut that one off from the routers.
 func (t tenant) leadsToPlainVM(p api.Prefix) bool {
-	serving := p.Via
+	running := func(vms []string) []string {
+		return slices.DeleteFunc(slices.Clone(vms), func(vm string) bool { return slices.Contains(p.Parked, vm) })
+	}
+	serving := running(p.Via) // even on a host that is down, as no change would tell of its return
 	if len(serving) == 0 {
-		serving = p.Standby
+		serving = running(p.Standby)
 	}
 	return slices.ContainsFunc(serving, func(vm string) bool { return !t.isGateway(vm) && !t.Gateways[vm].IsValid() })
 }
 
 // holes are those that Linux has, in one family.
 type holes struct {
-	routes   table
-	hasRules bool // for just those routes
+	routes table
+
+	ruleKnown bool // Linux has the rule for just ruleFor.
+	ruleFor   int  // a device, or 0 for no rule
 }
 
-func (h *holes) set(device int, cidrs []netip.Prefix) error {
-	changed, err := h.routes.set(device, cidrs)
-	if h.hasRules && !changed {
+// set gives Linux just these holes. With outward, the packets from the device try the routers' routes first.
+func (h *holes) set(device int, cidrs []netip.Prefix, outward bool) error {
+	_, err := h.routes.set(device, cidrs)
+	if !outward {
+		device = 0
+	}
+	if h.ruleKnown && h.ruleFor == device {
 		return err
 	}
-	noRules := setHoleRules(h.routes.family, device, cidrs)
-	h.hasRules = noRules == nil
-	if noRules != nil {
-		noRules = fmt.Errorf("changing the routing rules: %w", noRules)
+	noRule := setOutwardRule(h.routes.family, device)
+	h.ruleKnown = noRule == nil
+	h.ruleFor = device
+	if noRule != nil {
+		noRule = fmt.Errorf("changing the routing rules: %w", noRule)
 	}
-	return errors.Join(err, noRules)
+	return errors.Join(err, noRule)
 }
 
-func setHoleRules(f family, device int, cidrs []netip.Prefix) error {
+func setOutwardRule(f family, device int) error {
 	var from string
-	if len(cidrs) > 0 {
+	if device != 0 {
 		link, err := net.InterfaceByIndex(device)
 		if err != nil {
 			return err
 		}
 		from = link.Name
 	}
-	missing := slices.Clone(cidrs)
+	missing := device != 0
 	rules, err := netlink.RuleList(f.number)
 	for _, r := range rules {
-		if r.Protocol != ownProtocol || r.Table != routersTable {
-			continue
-		}
-		cidr, _ := netip.ParsePrefix(r.Dst.String()) // any other rule is no hole's
-		if i := slices.Index(missing, cidr); i >= 0 && r.IifName == from {
-			missing = slices.Delete(missing, i, i+1)
-		} else {
+		switch {
+		case r.Protocol != ownProtocol || r.Table != routersTable:
+		case missing && r.IifName == from:
+			missing = false
+		default:
+			r.Family = f.number
 			err = errors.Join(err, netlink.RuleDel(&r))
 		}
 	}
-	for _, cidr := range missing {
+	if missing {
 		r := netlink.NewRule()
-		r.Priority = holePriority
+		r.Family = f.number
+		r.Priority = outwardPriority
 		r.Protocol = ownProtocol
 		r.IifName = from
-		r.Dst = ipNet(cidr)
 		r.Table = routersTable
 		err = errors.Join(err, netlink.RuleAdd(r))
 	}

@@ -35,7 +35,7 @@ func (m *memory) load() (tenant, error) {
 	if err != nil {
 		return tenant{}, fmt.Errorf("reading %s: %w", m.file, err)
 	}
-	isWhole := f.Tenant.Places != nil && f.Tenant.Peers != nil
+	isWhole := f.Tenant.Places != nil && f.Tenant.Peers != nil && f.Tenant.Foreign != nil
 	if f.Owner != m.owner || !isWhole {
 		return tenant{}, nil
 	}

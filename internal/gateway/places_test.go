@@ -402,12 +402,13 @@ func TestAGatewayReadsItsTenantFromASlowAPI(t *testing.T) {
 	s.mu.Lock()
 	s.delay = patience * 3 / 10
 	s.mu.Unlock()
+	s.disks["three"] = t.TempDir()
 	one := s.boot("three")                                                               // which has no address, and so no interface here
 	for _, routes := range []*table{&one.forwarded, &one.announced, &one.holes.routes} { // so a step leaves Linux alone
 		routes.known = true
 		routes.marked = true
 	}
-	one.holes.hasRules = true
+	one.holes.ruleKnown = true
 	var err error
 	for try := 0; try < 20 && one.stale; try++ {
 		err = one.step(out)
@@ -428,4 +429,34 @@ func TestAPlainVMsPrefixGetsNoHoleForItsStandbyGateway(t *testing.T) {
 			t.Errorf("via %s, the holes are %v", via, one.tenant.Holes)
 		}
 	}
+}
+
+// Bug 2066.
+func TestAPeerThatGetsAnotherFirstExitIsLeftInIt(t *testing.T) {
+	s := newSite(t)
+	one := s.step(s.boot("one"), member)
+	one.hearState(message{from: siteAddrs["two"], word: leave})
+	s.step(one, member)
+	one.hearClaim(message{from: siteAddrs["two"], word: claim, place: place{Prefix: "partner"}})
+	s.set("partner", "three", "two")
+	s.step(one, member)
+	s.expect("partner", "three", "two")
+	if len(one.tenant.Inward) > 0 {
+		t.Errorf("it announces %v", one.tenant.Inward)
+	}
+}
+
+func TestAGatewayThatGoesBackToTheLastReleaseKeepsItsSecondPrefix(t *testing.T) {
+	s := newSite(t)
+	two := s.step(s.boot("two"), member)
+	two.hearState(message{from: siteAddrs["one"], word: stay})
+	two.hearDeparture(message{from: siteAddrs["one"], word: gone, place: s.step(s.boot("one"), out).tenant.Places["partner"]})
+	s.set("default", "one", "two") // all that 87a1b11d does
+	s.step(two, member)
+	knownbug.Expect(t, knownbug.Bug{ID: "2067", Failure: "stays out"}, func() error {
+		if partner := two.tenant.Exits[1]; roleIn(partner, "one") == out {
+			return fmt.Errorf("it stays out of %s", partner.Name)
+		}
+		return nil
+	})
 }

@@ -18,8 +18,9 @@ type tenant struct {
 	Exits []api.Prefix
 	// Inward has the other prefixes, but for default routes and those that name another gateway.
 	Inward []inward
-	// Holes are the others that lie inside those: see holes.go.
-	Holes []netip.Prefix
+	// Nested is true if any other prefix lies inside one of those. Holes has each such prefix that no plain VM serves: see holes.go.
+	Nested bool
+	Holes  []netip.Prefix
 
 	// Gateways has the address of this VM, and of each that has been in the first exit. One that has left stays,
 	// as it may not know that yet. One that was stopped does not, as any VM may get its address.
@@ -101,7 +102,15 @@ func (g *gateway) read(ctx context.Context) error {
 			}
 		}
 	}
-	t.Holes = holesIn(t.Inward, slices.DeleteFunc(prefixes, t.leadsToPlainVM))
+	for _, p := range nestedIn(t.Inward, prefixes) {
+		t.Nested = true
+		if !t.leadsToPlainVM(p) {
+			t.Holes = append(t.Holes, p.CIDR)
+		}
+		for _, vm := range vmsOf(p) {
+			g.inwardVMs[vm] = true
+		}
+	}
 	g.know(t)
 	return nil
 }

@@ -21,7 +21,7 @@ A prefix whose packets go to a plain VM gets none, even if it names a gateway to
 
 ## What it cost
 
-One routing rule for each such prefix. Linux tries those in turn, for the packets of such prefixes.
+One routing rule, which since [bug 2068](2068-standby-gateways-send-packets-back.md) serves all such prefixes.
 
 ## Test
 

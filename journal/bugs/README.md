@@ -565,6 +565,12 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [2062](2062-aborted-migration-undoes-a-move.md) | an aborted migration undoes a move | fixed |
 | [2063](2063-routers-default-route-cuts-a-gateway-from-the-api.md) | a router's default route cuts a gateway from an API that only its own default route reaches | fixed |
 | [2064](2064-gateway-that-goes-back-keeps-its-holes.md) | a gateway that goes back to 87a1b11d with no boot keeps the routes of deleted prefixes | fixed |
+| [2065](2065-wait-for-a-second-change-misses-the-old-host.md) | a wait for a VM's second change gets 200 while hosts still take its old copy's packets | fixed |
+| [2066](2066-gateway-with-a-new-prefix-is-thrown-out.md) | a gateway that is restarted with another `--prefix` is taken out of it without end | fixed |
+| [2067](2067-gateway-that-goes-back-loses-a-second-prefix.md) | a gateway that goes back to 87a1b11d stays out of a second prefix | open |
+| [2068](2068-standby-gateways-send-packets-back.md) | gateways that stand in for a plain VM send its packets back, if its prefix lies inside another VM's | fixed |
+| [2069](2069-running-flawed-domain-cuts-another-off.md) | a domain with flawed metadata that starts leaves another's VM parked | fixed |
+| [2070](2070-rejoined-host-forgets-its-domains-vms.md) | after a restore, the guide has a host that joined since lose its domains' VMs | fixed |
 | [2100](2100-edits-read-every-label.md) | beside one dead host, a tenant's batch of rules stalls every control server | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
