@@ -66,6 +66,10 @@ At 47649bb4, `security/groups-hold-under-faults` passed all of 13 runs, two at a
 | 98396 | 11,537 | 11,543 | 56 |
 | 60991 | 13,220 | 11,761 | 44 |
 
+One more run of seed 15566, at f9e039d0 and beside a deletion of 11.3 s, **failed**. No forbidden packet passed, but 324 allowed ones were lost, all to or from one VM.
+That VM was moved at 5.27 s and got 202, and the loss ended at 16.51 s. This fits a port that could be neither made nor wired under the lock, though the script does not time ports: it allows 3 s from the answer.
+Each change of rules or groups in that time was confirmed within 0.15 s.
+
 ## Cost
 
 One more netlink socket, a timer for each call that takes the lock, and a second reading of the map of ports in each repair.
