@@ -35,7 +35,6 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | By reading: `MarkReturns` reads the state before the barrier. A gateway's clean stop beside a headless member may spend its 4 s on the first prefix | Script them |
 | | By reading: a reflector's stale `groups` file, after going back to 87a1b11d and upgrading again, may bring back bug 1805. An override, or new reflectors, forget deleted groups, and a later restore would not warn | Script them |
 | | At load averages of 110 to 860, writes got 504 for seconds after a control server was replaced, and a host with no fault was refused a move | `checks/record/run.sh 101 --faults mixed --pods 2`, on a quiet machine |
-| | By reading, filters in a shared tc block, and a `clsact` filter on `perch0`, go unnoticed | Script them |
 | | One of 12 moves with a late port lost 9 packets from a third host | Run it again |
 | | By reading: a gateway with another `--prefix` keeps announcing a default gateway's other exits if groups block UDP 7430 between them. A restore may put a gateway back in a prefix whose removal and return it missed | Script them |
 | | By reading: a tracked server's `in` is narrowed to another group while its client's host has no agent. Its answers in a flow that exists leave unsettled, and that host passes them by the old rule, though the wait got 200 | Script it |

@@ -560,6 +560,8 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [1909](1909-newly-untracked-vm-loses-its-errors.md) | a VM that becomes untracked loses its ICMP errors to a host with no agent | fixed |
 | [2020](2020-changes-wait-for-the-lock-on-devices.md) | a host kept its old rules and routes while Linux held its lock on all devices | partly fixed |
 | [2021](2021-refused-source-hides-the-gateway.md) | a guest that also sent from an address which it may not use could not find its gateway | fixed |
+| [2022](2022-filter-on-the-tunnel.md) | a tc filter at the tunnel's egress took a host's packets, and status exited 0 | fixed |
+| [2023](2023-shared-tc-block-is-skipped.md) | a filter in a port's shared tc block was skipped | fixed |
 | [2060](2060-repeat-passes-for-the-present.md) | a command that is repeated with its key passes its first answer off as the present state | fixed |
 | [2061](2061-watch-stays-on-a-founder-that-went-back.md) | a watch stays on a first server whose disk has gone back, and misses every change | fixed |
 | [2062](2062-aborted-migration-undoes-a-move.md) | an aborted migration undoes a move | fixed |

@@ -204,8 +204,10 @@ func (f *follower) note(e kernel.Event) {
 		return
 	}
 	if !e.Drift {
-		f.mirror.SetPort(e.Port, e.Present)
-		delete(f.refused, e.Port)
+		if !e.OnlyFilters {
+			f.mirror.SetPort(e.Port, e.Present)
+			delete(f.refused, e.Port)
+		}
 		if !e.Present {
 			f.fail(f.kernel.ForgetPort(e.Port))
 		} else if err := f.kernel.FollowPort(e.Port); err != nil { // which holds up no other port

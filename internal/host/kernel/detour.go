@@ -19,10 +19,14 @@ const detourPrefix = "perch+"
 
 func detourName(port int32) string { return fmt.Sprintf("%s%x", detourPrefix, port) }
 
-// From linux/pkt_sched.h and linux/if_link.h.
+// From linux/pkt_sched.h, linux/rtnetlink.h and linux/if_link.h.
 const (
 	ingressFilters = 0xfffffff2 // right for the qdisc clsact too
 	rootQdisc      = 0xffffffff
+
+	sizeofTcHeader = 20
+	ingressBlock   = 13 // TCA_INGRESS_BLOCK
+	indexOfBlocks  = -1 // TCM_IFINDEX_MAGIC_BLOCK: the header has a block's number in place of a parent
 
 	macvlanPassThrough    = 8
 	macvlanNotPromiscuous = 1

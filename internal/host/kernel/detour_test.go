@@ -3,6 +3,7 @@ package kernel
 import (
 	"fmt"
 	"testing"
+	"time"
 )
 
 // dropsPort7 stands in for libvirt's limit on what a VM sends. Like that, it ends classification for the frames that it lets pass.
@@ -83,4 +84,42 @@ func TestAPortKeepsItsFiltersWhileItWaitsItsTurn(t *testing.T) {
 	must(t, m.a.Do(func() error { _, err := m.a.kernel.ensurePorts(); return err }))
 	m.hostile.send(packet{from: m.hostile.Addr, to: m.victim.Addr, toPort: 7})
 	m.nothingArrives()
+}
+
+const dropsAll = "bpf da bytecode '1,6 0 0 2'"
+
+// Bug 2022.
+func TestAFilterOnTheTunnelIsSkipped(t *testing.T) {
+	m := newAmbush(t)
+	m.a.sh("tc qdisc add dev %s clsact; tc filter add dev %[1]s egress %s; tc filter add dev %[1]s ingress %s", Tunnel, dropsAll)
+	if !m.hostile.reaches(m.victim) || !m.victim.reaches(m.hostile) {
+		t.Error("the VMs do not reach each other")
+	}
+}
+
+// Bug 2023.
+func TestAPortsSharedBlockSeesWhatItSends(t *testing.T) {
+	for _, order := range [][]string{{"join", "filter"}, {"filter", "join"}, {"join", "restart", "filter"}} {
+		h := newSite(t, 1).hosts[0]
+		port := h.start(blue, "10.0.0.1").Port
+		h.sh("tc qdisc add dev lo ingress_block 5 ingress")
+		for _, step := range order {
+			h.followNews()
+			switch step {
+			case "join":
+				h.sh("tc qdisc add dev %v ingress_block 5 ingress", port)
+			case "filter":
+				h.sh("tc filter add block 5 %s", dropsAll)
+			case "restart":
+				h.open()
+				h.setup()
+			}
+		}
+		for deadline := time.Now().Add(10 * time.Second); h.kernel.guarded[port].detour == 0; h.followNews() {
+			if time.Now().After(deadline) {
+				t.Errorf("after %v the port has no detour", order)
+				break
+			}
+		}
+	}
 }

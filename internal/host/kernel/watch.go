@@ -21,6 +21,8 @@ type Event struct {
 	// was present already, it has been given a tc filter or another MTU. FollowPort is due either way.
 	Port    route.Port
 	Present bool
+	// OnlyFilters says that a port which is present has not changed but for its tc filters, so it need not be wired again.
+	OnlyFilters bool
 	// Drift says that another changed what is ours, or that news was lost. It is
 	// said once, and again only after the next Setup or Read.
 	Drift bool
@@ -44,11 +46,13 @@ type watch struct {
 	// devices are as the last notice of each had it. They belong to the goroutine that hears routing's notices.
 	devices map[int32]device
 	whole   bool // the listing that they began with was not interrupted
+	// blocks has the shared tc block that each device's ingress last had, if any. It belongs to the same goroutine.
+	blocks map[int32]uint32
 }
 
 // startWatch watches for all changes but those made through the sockets with these ids.
 func startWatch(self netip.Addr, routingID, filterID uint32) (*watch, error) {
-	w := &watch{self: self, events: make(chan Event, 256), done: make(chan struct{})}
+	w := &watch{self: self, events: make(chan Event, 256), done: make(chan struct{}), blocks: map[int32]uint32{}}
 	var errs [4]error
 	w.routing, errs[0] = subscribe(unix.NETLINK_ROUTE, routingID, unix.RTNLGRP_LINK, unix.RTNLGRP_IPV4_ROUTE,
 		unix.RTNLGRP_IPV4_RULE, unix.RTNLGRP_TC)
@@ -61,6 +65,7 @@ func startWatch(self netip.Addr, routingID, filterID uint32) (*watch, error) {
 		return nil, err
 	}
 	w.carriers.noteAll(w.devices)
+	w.listBlocks()
 	w.running.Go(func() { w.listen(w.routing, w.routingNotice, w.relist) })
 	w.running.Go(func() { w.listen(w.filter, w.filterNotice, func() {}) })
 	return w, nil
@@ -116,6 +121,28 @@ func (w *watch) relist() {
 		w.devices, w.whole = devices, whole
 		w.carriers.noteAll(devices)
 	}
+	w.listBlocks()
+}
+
+func (w *watch) listBlocks() {
+	_ = w.lister.dump(unix.RTM_GETQDISC, device{}.tcHeader(0, 0, 0), func(b []byte) { w.noteBlock(b) }) // a kernel may have no qdiscs at all
+}
+
+// noteBlock takes a qdisc, and reports whether its ingress filters are those of a shared block.
+func (w *watch) noteBlock(qdisc []byte) (shared bool) {
+	block := parse(qdisc[sizeofTcHeader:]).number(ingressBlock)
+	if block != 0 {
+		w.blocks[int32(native.Uint32(qdisc[4:]))] = block
+	}
+	return block != 0
+}
+
+// filtersChanged tells of a device that may need a detour, if it is a port.
+func (w *watch) filtersChanged(index int32) {
+	d := w.devices[index]
+	if p, isPort := d.port(); isPort && d.usable() {
+		w.send(Event{Port: p, Present: true, OnlyFilters: true})
+	}
 }
 
 func (w *watch) filterNotice(m syscall.NetlinkMessage) {
@@ -143,10 +170,18 @@ func (w *watch) routingNotice(m syscall.NetlinkMessage) {
 		if w.devices[int32(native.Uint32(m.Data[4:]))].isTunnel() && native.Uint32(m.Data[12:]) == rootQdisc {
 			w.drift()
 		}
-	case unix.RTM_NEWTFILTER: // the port may need a detour
-		d := w.devices[int32(native.Uint32(m.Data[4:]))]
-		if p, isPort := d.port(); isPort && d.usable() {
-			w.send(Event{Port: p, Present: true})
+		if w.noteBlock(m.Data) {
+			w.filtersChanged(int32(native.Uint32(m.Data[4:])))
+		}
+	case unix.RTM_NEWTFILTER:
+		if index := int32(native.Uint32(m.Data[4:])); index != indexOfBlocks {
+			w.filtersChanged(index)
+			return
+		}
+		for index, block := range w.blocks {
+			if block == native.Uint32(m.Data[12:]) {
+				w.filtersChanged(index)
+			}
 		}
 	}
 }
@@ -161,6 +196,7 @@ func (w *watch) deviceNotice(now device, gone bool) {
 	w.devices[now.index] = now
 	if gone {
 		delete(w.devices, now.index)
+		delete(w.blocks, now.index)
 		now = device{}
 	}
 	if before.name == now.name && before.usable() == now.usable() {

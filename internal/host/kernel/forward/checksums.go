@@ -36,10 +36,11 @@ const harmless = notSent
 const longestCut = 12_000
 
 // LoadInspector returns the program for tcx egress of the tunnel. It also cuts fragments (fragments.go), and passes every other packet.
+// Those skip the tunnel's tc filters: pings do not pass them, so nothing would show what they drop.
 func LoadInspector() (*ebpf.Program, error) {
 	b := newBuilder(nil)
 	b.If(bpf.Eq(&b.skb.Mark, fragmentMark), b.cutFragment)
-	b.If(bpf.Ne(&b.skb.Mark, inspectionMark), func() { b.Return(toFilters) })
+	b.If(bpf.Ne(&b.skb.Mark, inspectionMark), func() { b.Return(toHost) })
 	asked := inspectionOf(b.skb)
 	isHarmless := func() { b.Return(dropped) }
 	isHarmful := func() { b.Return(b.Call(asm.FnRedirect, 0, 0)) } // to no device, which counts as sent
