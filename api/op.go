@@ -25,7 +25,7 @@ const (
 
 	PutGroup    Verb = "put_group"    // Tenant, Name, Rules; IfMatch
 	DeleteGroup Verb = "delete_group" // Tenant, Name; IfMatch
-	SetGroups   Verb = "set_groups"   // Tenant, VM, Groups; Untracked, IfMatch
+	SetGroups   Verb = "set_groups"   // Tenant, VM, Groups; Untracked or KeepUntracked, IfMatch
 
 	PutEdge    Verb = "put_edge"    // Edge, ID, Pod, Reflector, Address (host:port)
 	DeleteEdge Verb = "delete_edge" // Edge
@@ -67,6 +67,8 @@ type Op struct {
 	Rules     Rules `json:"rules,omitzero" required:"false"`
 	Groups    List  `json:"groups,omitzero" required:"false"`
 	Untracked bool  `json:"untracked,omitempty"`
+
+	KeepUntracked bool `json:"keep_untracked,omitempty"`
 
 	// Key makes the op safe to send again. The client invents one if it is empty.
 	Key     string `json:"key,omitempty" doc:"As the Idempotency-Key header."`

@@ -89,6 +89,9 @@ func (c *Client) Do(ctx context.Context, op Op) (Result, error) {
 	case SetGroups:
 		r.method, r.path, out = http.MethodPut, vmPath(op.Tenant, op.VM)+"/groups", &result.VM
 		body = fields{"groups": op.Groups, "untracked": op.Untracked}
+		if op.KeepUntracked {
+			body["keep_untracked"] = true
+		}
 	case SetHostLimit:
 		r.method, r.path, out = http.MethodPut, limitsPath+"/host", &result.Limit
 		body = fields{"max_vms": op.MaxVMs}

@@ -99,6 +99,15 @@ func (c *Cluster) ChangeGroup(ctx context.Context, op api.Op, wait bool) (GroupC
 
 // ChangeGroupsOnly is Change for a set_groups that leaves the VM tracked or untracked, as it is.
 func (c *Cluster) ChangeGroupsOnly(ctx context.Context, op api.Op, wait bool) (Changes, error) {
+	if op.Key != "" {
+		keeping := op
+		keeping.KeepUntracked = true
+		changes, err := c.Change(ctx, []api.Op{keeping}, wait)
+		// 422 comes from an older server, or for a repeat of a command that was first run below level 12.
+		if api.CodeOf(err) != api.CodeUpgradeUnfinished && api.StatusOf(err) != http.StatusUnprocessableEntity {
+			return changes, err
+		}
+	}
 	giveUp := time.Now().Add(15 * time.Second)
 	// A key stands for the condition too, and a repeat of the command could not know the seq that was read.
 	addsCondition := op.IfMatch == 0 && op.Key == ""

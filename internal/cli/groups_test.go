@@ -12,10 +12,11 @@ import (
 
 	"github.com/kestrel-mobile/perch/api"
 	"github.com/kestrel-mobile/perch/harness/knownbug"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 )
 
-// regroupBesideARival changes a VM's groups, and has somebody else make it untracked just after each of its first 24 reads.
-func regroupBesideARival(t *testing.T, key string) error {
+// regroupBesideARival changes a VM's groups, and has somebody else make it untracked just after each of its first 24 reads, or else just before the write.
+func regroupBesideARival(t *testing.T, key string, l level.Level) error {
 	var mu sync.Mutex
 	vm := api.VM{Tenant: "blue", Name: "upf", Seq: 1}
 	routes := http.NewServeMux()
@@ -34,7 +35,14 @@ func regroupBesideARival(t *testing.T, key string) error {
 			json.NewEncoder(w).Encode(api.Problem{Status: http.StatusPreconditionFailed, Code: api.CodeSeqMismatch})
 			return
 		}
-		json.NewDecoder(r.Body).Decode(&vm)
+		var op api.Op
+		json.NewDecoder(r.Body).Decode(&op)
+		if op.KeepUntracked && l < level.L12 {
+			w.WriteHeader(http.StatusConflict)
+			json.NewEncoder(w).Encode(api.Problem{Status: http.StatusConflict, Code: api.CodeUpgradeUnfinished})
+			return
+		}
+		vm.Groups, vm.Untracked = op.Groups, op.Untracked || op.KeepUntracked
 		json.NewEncoder(w).Encode(vm)
 	})
 	server := httptest.NewUnstartedServer(routes)
@@ -59,11 +67,11 @@ func regroupBesideARival(t *testing.T, key string) error {
 
 // Bug 1901.
 func TestAChangeOfGroupsUndoesNoRivalsUntracked(t *testing.T) {
-	if err := regroupBesideARival(t, ""); err != nil {
+	if err := errors.Join(regroupBesideARival(t, "", level.L11), regroupBesideARival(t, "k", level.L12)); err != nil {
 		t.Error(err)
 	}
 }
 
 func TestAChangeOfGroupsWithAKeyUndoesNoRivalsUntracked(t *testing.T) {
-	knownbug.Expect(t, knownbug.Bug{ID: "1901", Failure: "was undone"}, func() error { return regroupBesideARival(t, "k") })
+	knownbug.Expect(t, knownbug.Bug{ID: "1901", Failure: "was undone"}, func() error { return regroupBesideARival(t, "k", level.L11) })
 }

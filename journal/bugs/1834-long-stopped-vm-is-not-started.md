@@ -20,6 +20,7 @@ f9e6e877 took a ticket of this epoch as proof of whose port it was. A reader fou
 - The history also has the VM's last groups. Without it the VM would come back in those of its domain's metadata, which may be more open.
 
 Both are worse than the refusal. A cure must remember a stopped port's tenant and groups for longer than the history.
+Nothing tells the servers when a stopped VM's domain is undefined, so that is a record for every VM ever stopped. With a bound, the refusal only comes later. That was not built.
 
 ## Test
 

@@ -58,6 +58,7 @@ type Op struct {
 	Untracked given[bool]      `json:"untracked,omitzero"`
 
 	DespiteHeadless given[bool] `json:"despite_headless,omitzero" doc:"For put_prefix, as in its own request."`
+	KeepUntracked   given[bool] `json:"keep_untracked,omitzero" doc:"For set_groups, as in its own request."`
 }
 
 // read returns the op, and its refusal if a value is missing, null or empty.
@@ -74,6 +75,7 @@ func (op Op) read() (api.Op, *api.Problem) {
 	read.Rules = op.Rules.value
 	read.Groups = op.Groups.value
 	read.Untracked = op.Untracked.value
+	read.KeepUntracked = op.KeepUntracked.value
 	read.DespiteHeadless = op.DespiteHeadless.value
 
 	var problem *api.Problem
@@ -82,7 +84,8 @@ func (op Op) read() (api.Op, *api.Problem) {
 		problem = cmp.Or(optionalText("address", op.Address), optionalText("mac", op.MAC), optionalText("port", op.Port),
 			optional("groups", op.Groups), optional("untracked", op.Untracked))
 	case api.SetGroups:
-		problem = cmp.Or(required("groups", op.Groups, "a list, or an empty one to open the VM"), optional("untracked", op.Untracked))
+		problem = cmp.Or(required("groups", op.Groups, "a list, or an empty one to open the VM"), optional("untracked", op.Untracked),
+			optional("keep_untracked", op.KeepUntracked))
 	case api.PutTenant:
 		problem = optionalText("cidr6", op.CIDR6)
 	case api.PutHost, api.SetPod:

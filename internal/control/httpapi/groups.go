@@ -61,6 +61,8 @@ type (
 		Body struct {
 			Groups    given[api.List] `json:"groups" nullable:"false" doc:"With none, the VM is open within its tenant."`
 			Untracked given[bool]     `json:"untracked,omitzero" doc:"Remember none of its flows, so that replies need rules too."`
+
+			KeepUntracked given[bool] `json:"keep_untracked,omitzero" doc:"A VM that is untracked stays so, unless it leaves all groups. Needs level 12."`
 		}
 	}
 	clearVMGroups struct {
@@ -165,7 +167,7 @@ func (h *groupHandlers) getVMGroups(ctx context.Context, in *VMPath) (*foundWith
 
 func (h *groupHandlers) setVMGroups(ctx context.Context, in *setVMGroups) (*saved[api.Change], error) {
 	r, err := writeGiven(ctx, h.writer, in.WriteOptions, Op{
-		Op: api.Op{Verb: api.SetGroups, Tenant: in.Tenant, VM: in.VM}, Groups: in.Body.Groups, Untracked: in.Body.Untracked,
+		Op: api.Op{Verb: api.SetGroups, Tenant: in.Tenant, VM: in.VM}, Groups: in.Body.Groups, Untracked: in.Body.Untracked, KeepUntracked: in.Body.KeepUntracked,
 	})
 	return &saved[api.Change]{r.Status, r.VM}, err
 }

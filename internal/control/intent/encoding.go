@@ -127,6 +127,9 @@ func (c *coder) op(op *api.Op) {
 	if c.since(level.L12, op.DespiteHeadless) {
 		c.bool(&op.DespiteHeadless)
 	}
+	if c.since(level.L12, op.KeepUntracked) {
+		c.bool(&op.KeepUntracked)
+	}
 }
 
 func (c *coder) reply(r *Reply) {

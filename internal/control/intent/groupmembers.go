@@ -128,6 +128,7 @@ func (s *State) setGroups(t *tenant, op Op) (receipt, *api.Problem) {
 	if problem != nil {
 		return receipt{}, problem
 	}
+	op.Untracked = op.Untracked || op.KeepUntracked && set != nil && before.Untracked()
 	if set == leaves && op.Untracked == before.Untracked() {
 		return s.unchanged(t, v), nil
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
 
@@ -151,5 +152,23 @@ func TestNoWriteGivesAHostMoreRulesThanItCanEnforce(t *testing.T) {
 	}
 	if saved != api.MaxTenantRules/costOfEach {
 		t.Errorf("a tenant could have %d groups of the costliest rules", saved)
+	}
+}
+
+// Bug 1901.
+func TestAChangeOfGroupsCanKeepUntracked(t *testing.T) {
+	for _, untracked := range []bool{false, true} {
+		s := withVMs(1)
+		raise(s, level.L12)
+		first, keeping, opening := putFirstIn("a"), putFirstIn("b"), vmOp(api.SetGroups, 1, "")
+		first.Untracked = untracked
+		keeping.KeepUntracked = true
+		keeping.Key = "k"
+		opening.KeepUntracked = true
+		mustDo(t, s, setGroup("a"), setGroup("b"), first)
+		kept, open, repeat := do(s, keeping).VM, do(s, opening).VM, do(s, keeping).VM
+		if kept.Untracked != untracked || open.Untracked || *repeat != *kept {
+			t.Errorf("with untracked %v: got %+v, %+v and %+v", untracked, kept, open, repeat)
+		}
 	}
 }

@@ -72,6 +72,7 @@ func Validate(op api.Op) *api.Problem {
 	case api.SetGroups:
 		used.Tenant, used.VM, used.IfMatch = op.Tenant, op.VM, op.IfMatch
 		used.Groups, used.Untracked = op.Groups, op.Untracked
+		used.KeepUntracked = op.KeepUntracked
 		problem = cmp.Or(CheckName("tenant", op.Tenant), CheckName("VM", op.VM), checkGroups(op))
 	case api.PutGroup, api.DeleteGroup:
 		used.Tenant, used.Name, used.IfMatch = op.Tenant, op.Name, op.IfMatch
