@@ -32,7 +32,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | With the race detector at a load average of some 400, a move beside the flood of `TestABadTrunkEndsAndHarmsNobodyElse` took over 3 s in 3 runs of 20. `mostBulk` counts bytes, so 8 million records can queue ahead of other hosts. That is about 0.5 s of processor time | Bound the records of each trunk |
 | | A failed write closes a session before the peer's reason is read, so the log says "broken pipe" | Read once more |
 | | For 1.6 s after a restored server starts, hosts that are long dead are `unknown`, and starts on them get 200. A group that a restore narrows keeps its backup's `seq` | Script them |
-| | By reading: `MarkReturns` reads the state before the barrier. A gateway's clean stop beside a headless member may spend its 4 s on the first prefix | Script them |
+| | By reading: a server that is behind does not hold a lone start back for an edit of rules that it lacks, nor the return of a VM that it does not know to be in a group. A gateway's clean stop beside a headless member may spend its 4 s on the first prefix | Script them |
 | | By reading: a reflector's stale `groups` file, after going back to 87a1b11d and upgrading again, may bring back bug 1805. An override, or new reflectors, forget deleted groups, and a later restore would not warn | Script them |
 | | At load averages of 110 to 860, writes got 504 for seconds after a control server was replaced, and a host with no fault was refused a move | `checks/record/run.sh 101 --faults mixed --pods 2`, on a quiet machine |
 | | One of 12 moves with a late port lost 9 packets from a third host | Run it again |

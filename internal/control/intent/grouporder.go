@@ -24,8 +24,9 @@ type groupChanges struct {
 func startsInGroups(op Op) bool { return op.Verb == api.Start && !op.Groups.IsZero() }
 
 // MarkReturns marks the moves that bring back a parked VM which is in a group. They are ordered as its start would be.
-func (s *State) MarkReturns(ops []Op) {
-	followsPark := false
+// A state that may be behind the log may lack a park, so it marks every move of a VM that is in a group.
+func (s *State) MarkReturns(ops []Op, mayBeBehind bool) {
+	followsPark := mayBeBehind
 	for i, op := range ops {
 		followsPark = followsPark || op.Verb == api.Park
 		if t := s.tenants[op.Tenant]; op.Verb == api.Move && t != nil && t.security.groups > 0 {

@@ -130,17 +130,20 @@ func TestAParkedVMsReturnFollowsEarlierEditsOfRules(t *testing.T) {
 	raise(s, level.L12)
 	mustDo(t, s, setGroup("a"), putFirstIn("a"), setGroup("a", manyRules(1, api.In, "1")...))
 	edited := s.Seq()
-	waitsFor := func() (needed route.Seq, firstStage int) {
+	waitsFor := func(mayBeBehind bool) (needed route.Seq, firstStage int) {
 		ops := []Op{{Op: setGroup("a")}, {Op: vmOp(api.Move, 1, "host-2")}}
-		s.MarkReturns(ops)
+		s.MarkReturns(ops, mayBeBehind)
 		needed, _ = s.Unprepared(ops[1:], false)
 		return needed, len(FirstStage(ops))
 	}
-	if needed, stage := waitsFor(); needed != 0 || stage != 2 {
+	if needed, stage := waitsFor(false); needed != 0 || stage != 2 {
 		t.Errorf("a plain move waits for seq %d, and the first stage has %d ops", needed, stage)
 	}
+	if needed, _ := waitsFor(true); needed != edited { // Bug 2071.
+		t.Errorf("on a server that may lack a park, a move waits for seq %d and not %d", needed, edited)
+	}
 	mustDo(t, s, vmOp(api.Park, 1, ""))
-	if needed, stage := waitsFor(); needed != edited || stage != 1 {
+	if needed, stage := waitsFor(false); needed != edited || stage != 1 {
 		t.Errorf("a return waits for seq %d and not %d, and the first stage has %d ops", needed, edited, stage)
 	}
 }

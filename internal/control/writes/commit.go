@@ -113,10 +113,11 @@ func (w *Writer) writePermitted(ctx context.Context, by Author, requested []api.
 	}
 	defer room.End()
 	w.awaitSilentHosts(ctx, requested)
+	isFollower := !w.replica.Log.IsLeader()
 	var roomForKeys, checksTickets bool
 	w.machine.Read(func(state *intent.State) {
 		roomForKeys = state.HasRoomForKeys(by.Token)
-		state.MarkReturns(ops)
+		state.MarkReturns(ops, isFollower)
 		checksTickets = state.ChecksTickets(by.Token)
 		for i, op := range requested {
 			ops[i].DownID = w.hostInTheWay(state, op)

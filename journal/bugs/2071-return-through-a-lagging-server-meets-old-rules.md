@@ -1,0 +1,25 @@
+# Bug 2071: a parked VM that returns through a lagging server has a right that its group has just lost
+
+State: fixed
+
+Found by reading, and then shown with real packets.
+
+## How it showed
+
+While `db`'s agent and one control server were paused, `web` was parked and `db` lost its rule for it. `web` was moved back through that server. In one round of eight the move took 0.11 s, and a packet reached `db`.
+
+## Cause
+
+The server asked its own state whether the VM was parked, before it had caught up. So it took the return for a plain move, which [waits for no edit](1600-parked-vm-returns-to-old-rules.md).
+
+## Fix
+
+A server that does not lead takes every move of a VM in a group for a return.
+
+## Cost
+
+Through such a server, that move costs one more commit, and waits up to a second for that and for the hosts to have the last edit. That was not timed. The Go client prefers the leader, where nothing changes.
+
+## Test
+
+`TestAParkedVMsReturnFollowsEarlierEditsOfRules` covers the marking. `security/return-through-a-lagging-server-meets-no-old-rules` is a race, which failed in its one run without the fix.
