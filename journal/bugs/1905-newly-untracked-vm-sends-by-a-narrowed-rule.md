@@ -19,7 +19,7 @@ To count only rules that name no group would have dropped the answers of every V
 
 ## What it cost
 
-Each packet that comes in at an untracked port takes one more lookup, or two while its tenant has labels or aliases. During the change the port's records take its slots for flows.
+Each packet that comes in at an untracked port takes one more lookup, or two while its tenant has labels or aliases. During the change the port's records take memory, as its flows did.
 A host with no agent that lacks the VM's rule out to a group drops its answers to a client that has been silent for 3 minutes, or since the VM moved. By reading, 87a1b11d drops all of those.
 
 ## Test

@@ -44,6 +44,8 @@ type resident struct {
 type holding struct {
 	resident           // as it last was
 	left     time.Time // when the VM was first missed; zero while it is here
+	// mayHaveMoved is true if the VM's route has led to another host since it was last here, or if an earlier agent left the flows.
+	mayHaveMoved bool
 
 	sendingTo netip.Addr
 	stop      context.CancelFunc // ends that sending
@@ -102,7 +104,7 @@ func (f *flowKeeper) review() error {
 		h := f.holdings[vm.Port]
 		if h == nil {
 			if owner, still := f.Flows().Owner(vm.Port); still {
-				f.holdings[vm.Port] = &holding{resident: resident{VM: owner.VM}}
+				f.holdings[vm.Port] = &holding{resident: resident{VM: owner.VM}, mayHaveMoved: true}
 			}
 		} else if away := began.Sub(h.left); h.VM == vm && !h.left.IsZero() && (away > keepUnclaimed || away > sweepEvery && flows == 0) {
 			err = errors.Join(err, f.release(h))
@@ -156,7 +158,8 @@ func (f *flowKeeper) arrive(w mirror.Wiring) error {
 }
 
 // takeOver returns the next owner of a port's flows, and whether those that it has are another VM's. If there is no owner, last is zero.
-func (vm resident) takeOver(last firewall.Owner, arrives bool) (next firewall.Owner, areAnothers bool) {
+// If stayed, the VM has run on no other host since last was written: it was parked, or its port was down.
+func (vm resident) takeOver(last firewall.Owner, arrives, stayed bool) (next firewall.Owner, areAnothers bool) {
 	switch {
 	case last.VM == vm.VM:
 		next = last
@@ -171,9 +174,10 @@ func (vm resident) takeOver(last firewall.Owner, arrives bool) (next firewall.Ow
 	next.VM = vm.VM
 	next.Epoch = vm.epoch
 	if (arrives || areAnothers) && !vm.isNew {
-		next.HasAll = false
-		next.HandedOver = false
-		next.AcceptFor(acceptFor)
+		stayed = stayed && last.VM == vm.VM
+		next.HasAll = stayed && last.HasAll
+		next.HandedOver = stayed && last.AwaitsNone()
+		next.AcceptFor(acceptFor) // even if it stayed, as the feed may have passed over a short move
 	}
 	next.HasAll = next.HasAll && !vm.groups.Untracked()
 	return next, areAnothers
@@ -183,7 +187,8 @@ func (vm resident) takeOver(last firewall.Owner, arrives bool) (next firewall.Ow
 func (f *flowKeeper) own(vm resident, arrives bool) error {
 	last, _ := f.Flows().Owner(vm.Port)
 	last.HasAll = last.HasAll && !f.followsPrevious
-	owner, areAnothers := vm.takeOver(last, arrives)
+	h := f.holdings[vm.Port]
+	owner, areAnothers := vm.takeOver(last, arrives, h != nil && !h.mayHaveMoved)
 	if areAnothers {
 		if err := f.Flows().Clear(vm.Port); err != nil {
 			return err
@@ -192,7 +197,7 @@ func (f *flowKeeper) own(vm resident, arrives bool) error {
 	if err := f.Flows().SetOwner(owner); err != nil {
 		return err
 	}
-	if h := f.holdings[vm.Port]; h != nil {
+	if h != nil {
 		h.stopSending()
 	}
 	f.holdings[vm.Port] = &holding{resident: vm}
@@ -244,13 +249,14 @@ func (f *flowKeeper) compare(wired map[route.Port]bool) (awaited []<-chan struct
 func (f *flowKeeper) sendOn(h *holding, to netip.Addr) <-chan struct{} {
 	ctx, stop := context.WithCancel(f.ctx)
 	h.sendingTo, h.stop = to, stop
+	h.mayHaveMoved = true
 	vm, done := h.VM, make(chan struct{})
 	f.running.Go(func() {
 		defer close(done)
 		defer stop()
 		owner, _ := f.Flows().Owner(vm.Port)
 		owner.VM = vm
-		owner.HandedOver = owner.HandedOver || !owner.Accepts()
+		owner.HandedOver = owner.AwaitsNone()
 		flows, err := f.Flows().Export(vm.Port)
 		if err == nil {
 			err = f.handOver(ctx, to, formatAt(f.agent.Level()), owner, flows)

@@ -36,9 +36,25 @@ func TestAPortsFlowsPassOnlyToTheSameGuest(t *testing.T) {
 		"one in another tenant, after that": {had, named(2, restored+9), true, outcome{cleared: true, hasAll: true}},
 	} {
 		last, _ := c.last.Record().Owner(c.last.Port)
-		next, cleared := c.vm.takeOver(last, c.arrives)
+		next, cleared := c.vm.takeOver(last, c.arrives, false)
 		if got := (outcome{cleared, next.HasAll, next.Accepts()}); got != c.want || next.VM != c.vm.VM {
 			t.Errorf("after %s, %+v is the owner: %+v, and not %+v", name, next.VM, got, c.want)
+		}
+	}
+}
+
+// Bugs 2000 and 2001.
+func TestAVMThatRanNowhereElseKeepsWhatIsKnownOfItsFlows(t *testing.T) {
+	vm := resident{VM: firewall.VM{Port: 5, Tenant: 1}}
+	if next, _ := vm.takeOver(firewall.Owner{VM: vm.VM, HasAll: true}, true, true); !next.HasAll || !next.AwaitsNone() {
+		t.Errorf("a VM that had all its flows comes back as %+v", next)
+	}
+	waiting := firewall.Owner{VM: vm.VM}
+	waiting.AcceptFor(acceptFor)
+	another := firewall.Owner{VM: firewall.VM{Port: 5, Tenant: 2}, HasAll: true}
+	for _, last := range []firewall.Owner{waiting, another} {
+		if next, _ := vm.takeOver(last, true, true); next.HasAll || next.AwaitsNone() {
+			t.Errorf("after %+v, the owner is %+v", last, next)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/kestrel-mobile/perch/harness/knownbug"
+	"github.com/kestrel-mobile/perch/internal/host/kernel/firewall"
 	"github.com/kestrel-mobile/perch/internal/host/mirror"
 	"github.com/kestrel-mobile/perch/internal/protocol/policy"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
@@ -164,4 +165,23 @@ func TestWhileTrackingChangesErrorsPassOnlyAboutTheSendersFlows(t *testing.T) {
 			t.Errorf("%v: an error about a flow was dropped", c)
 		}
 	}
+}
+
+// Bug 2000. The client's last host is down, so its flows never come.
+func TestAVMThatAwaitsItsFlowsGetsAnUntrackedServersAnswers(t *testing.T) {
+	t.Parallel()
+	s := newSecuredSite(t, 2)
+	s.rules = modelRules{1: {allOut}, 2: {allow(route.In, policy.UDP, 53), {Direction: route.In, Group: 1}, {Direction: route.Out, Group: 1}}}
+	client, server := s.add(0, 1), s.add(1)
+	server.untracked = true
+	s.putIn(server, 2)
+	owner := firewall.Owner{VM: firewall.VM{Port: client.Port}}
+	owner.AcceptFor(time.Hour)
+	must(t, client.host.kernel.Flows().SetOwner(owner))
+	c := talk{s, client, server, message{from: client.at(4, 5000), to: server.at(4, 53), protocol: policy.UDP}}
+	c.asks(true, "of a port that a rule names")
+	c.answers(true, "from that port")
+	c.request.to = server.at(4, 54)
+	c.asks(true, "of another port")
+	s.isKnownToFareOtherwise("2000", true, server, client, c.request.reversed())
 }

@@ -85,6 +85,7 @@ const (
 	hasFlow     // Question.flow is a copy of one that was found
 	flowChanged // and has yet to be saved
 	needsRuleIn // see checkReceiver
+	fromServer  // see noteIfFromServer
 )
 
 // Functions are what a program calls to have a frame judged: first Relabel, then Read, which returns
@@ -154,7 +155,10 @@ func (b builder) judge(d route.Direction) {
 	canBeDenied := bpf.Any(bpf.Not(b.isOpen()), bpf.Ne(&q.Sender, 0))
 	b.If(bpf.All(b.is(laterFragment), canBeDenied), func() {
 		b.nameFragments(d)
-		b.If(bpf.All(b.found(), bpf.Eq(&q.flow.Policy, &q.policy), bpf.Not(bpf.Below(&q.fragmentOffset, &q.flow.HeaderEnd))), func() { b.Return(&q.flow.Verdicts[d]) })
+		b.If(bpf.All(b.found(), bpf.Not(bpf.Below(&q.fragmentOffset, &q.flow.HeaderEnd))), func() {
+			isUnderWay := bpf.Above(&q.flow.Expires, bpf.Add(&q.now, fragmentLife-fragmentGrace))
+			b.If(bpf.Any(isUnderWay, bpf.Eq(&q.flow.Policy, &q.policy)), func() { b.Return(&q.flow.Verdicts[d]) })
+		})
 	})
 	isTracked := bpf.Not(bpf.Any(b.is(laterFragment|noFlow), b.isUntracked()))
 	b.If(bpf.All(isTracked, b.found()), func() { b.add(&q.facts, hasFlow) })

@@ -67,6 +67,7 @@ func KeyOfRule(p policy.Digest, m policy.Match) RuleKey {
 }
 
 // FlowsPerPort is a port's budget: it has so many slots, and each holds one flow.
+// As many again follow for the records of fragments and askers, which must replace no flow.
 const FlowsPerPort = 1 << 16
 
 // slotsPerFlow is how many of those a flow can be in. If all are taken, it replaces the flow that would end first.
@@ -122,7 +123,7 @@ type Flow struct {
 	Opener  route.Direction // of its first packet; those of the other direction are replies
 	Seen    uint8           // see finished
 
-	Verdicts  [2]Verdict    // for fragments: that on the first, by direction, which holds while the port's Policy stays the same
+	Verdicts  [2]Verdict    // for fragments: that on the first, by direction, which holds while the port's Policy stays the same, or for fragmentGrace
 	HeaderEnd uint16        // for fragments: a later one that began before this offset could overwrite what rules have seen
 	Policy    policy.Digest // for fragments: the port's when the first came
 }
@@ -141,6 +142,9 @@ const (
 	fragmentLife   = 30e9 >> tickBits
 	shortLife      = 180e9>>tickBits + 1 + refreshAfter
 	connectionLife = 5*24*3600e9>>tickBits + 1 + refreshAfter
+
+	// fragmentGrace is in how many ticks, counting its own, the verdict on a first fragment outlasts a change of rules.
+	fragmentGrace = 2
 
 	// refreshAfter spares a busy flow a write for each packet.
 	refreshAfter = 8

@@ -43,6 +43,9 @@ func (f *Flow) acceptsUntil() *uint32 { return &f.Hash }
 // Accepts reports whether the VM has only just come from another host, which may still be sending its flows.
 func (o Owner) Accepts() bool { return ticks() < o.acceptsUntil }
 
+// AwaitsNone reports whether the port has all the flows that it will get from other hosts.
+func (o Owner) AwaitsNone() bool { return o.HandedOver || !o.Accepts() }
+
 // AcceptFor makes Accepts hold for so long from now.
 func (o *Owner) AcceptFor(d time.Duration) { o.acceptsUntil = ticks() + uint32(d>>tickBits) + 1 }
 

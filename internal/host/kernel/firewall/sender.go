@@ -87,6 +87,20 @@ func (b builder) hasOpened() bpf.Cond {
 func (b builder) settleByRule() {
 	b.Set(&b.q.SendersVerdict, FromOpener)
 	b.If(bpf.All(b.is(confirmsPath), bpf.Not(b.senderKnowsPath())), func() { b.Set(&b.q.SendersVerdict, ByRule) })
+	b.If(bpf.All(b.is(hasFlow), b.isUnanswered()), b.noteIfFromServer)
+}
+
+// noteIfFromServer takes a datagram for an answer if its sender's rules in name its source port, and its rules out do not name the other.
+func (b builder) noteIfFromServer() {
+	q := b.q
+	b.Block(func(unknown func()) {
+		b.If(bpf.Eq(&q.flow.Ports.Local, &q.flow.Ports.Remote), unknown)
+		b.askForPacket(policy.FewPorts)
+		b.If(b.peerAllows(route.Out), unknown)
+		b.askForFirstPacket(int(route.Out))
+		b.Set(&q.ask.among, int(policy.FewPorts))
+		b.If(b.peerAllows(route.In), func() { b.add(&q.facts, fromServer) })
+	})
 }
 
 // denyIfNeverAsked denies a reply if it is certain that the VM has sent nothing in its flow.

@@ -135,7 +135,7 @@ func (t *FlowTable) Count() (map[route.Port]int, error) {
 	defer t.deleting.RUnlock()
 	counts, now := map[route.Port]int{}, ticks()
 	return counts, t.walk(nil, func(key FlowKey, flow Flow) bool {
-		if flow.Expires >= now && flow.Kind < askerRecord {
+		if flow.Expires >= now && flow.Kind < fragments {
 			counts[key.port()]++
 		}
 		return true

@@ -134,7 +134,7 @@ func (b builder) hearPeer() {
 	bothOpened := bpf.All(bpf.Eq(&q.SendersVerdict, FromOpener), bpf.Eq(&flow.Opener, int(route.Out)), bpf.Not(has(&flow.Seen, answered)))
 	b.If(bpf.All(bothOpened, bpf.Not(b.isConnection())), func() {
 		b.If(bpf.Eq(b.byRules(route.In), Allowed), func() { b.begin(route.In) })
-		b.If(bpf.Eq(&flow.Opener, int(route.Out)), b.denyWhileFlowsAreOnTheirWay)
+		b.If(bpf.All(bpf.Eq(&flow.Opener, int(route.Out)), bpf.Not(b.is(fromServer))), b.denyWhileFlowsAreOnTheirWay)
 	})
 	b.If(bpf.All(bpf.In(&q.SendersVerdict, Allowed, ByRule), b.isUnanswered()), b.yieldIfDenied)
 }
@@ -252,6 +252,7 @@ func (b builder) searchSlots() {
 	for try := range slotsPerFlow {
 		step := bpf.Or(bpf.ShiftRight(&q.flow.Hash, 16), 1)
 		b.Set(&key.Slot, bpf.Add(bpf.And(bpf.Add(bpf.Mul(step, try), &q.flow.Hash), FlowsPerPort-1), 1))
+		b.If(bpf.Not(b.isFlow()), func() { b.Set(&key.Slot, bpf.Add(&key.Slot, FlowsPerPort)) })
 		b.Block(func(next func()) {
 			there, taken := b.maps.Flows.Find(b.Program, key)
 			offer := func(expires bpf.Value, saveFlags int) {
@@ -275,9 +276,12 @@ func (b builder) searchSlots() {
 	b.Return(0)
 }
 
-// noteLoss clears Owner.HasAll.
+// isFlow holds unless the question's tuple is that of another kind of record.
+func (b builder) isFlow() bpf.Cond { return bpf.Below(&b.q.flow.Kind, fragments) }
+
+// noteLoss clears Owner.HasAll, if what is lost is a flow.
 func (b builder) noteLoss() {
-	b.ifOwner(func(owner *Flow) { b.Set(&owner.Seen, bpf.And(&owner.Seen, ^hasAll)) })
+	b.If(b.isFlow(), func() { b.ifOwner(func(owner *Flow) { b.Set(&owner.Seen, bpf.And(&owner.Seen, ^hasAll)) }) })
 }
 
 // ifOwner runs then with the record of the VM that the port's flows belong to, if the agent has written one.
