@@ -579,6 +579,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [2070](2070-rejoined-host-forgets-its-domains-vms.md) | after a restore, the guide has a host that joined since lose its domains' VMs | fixed |
 | [2071](2071-return-through-a-lagging-server-meets-old-rules.md) | a parked VM that returns through a lagging server has a right that its group has just lost | fixed |
 | [2100](2100-edits-read-every-label.md) | beside one dead host, a tenant's batch of rules stalls every control server | fixed |
+| [2101](2101-small-ops-stall-the-servers.md) | a batch of small ops stalls every control server, or is answered after 30 s | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

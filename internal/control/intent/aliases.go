@@ -38,9 +38,7 @@ func (s *State) giveAliases(t *tenant, names []string, atOnce bool) {
 
 // giveAllAliases is giveAliases for the members of all of a tenant's prefixes.
 func (s *State) giveAllAliases(t *tenant, atOnce bool) {
-	for p := range s.prefixes.ofTenant(t, "") {
-		s.giveAliases(t, p.all(), atOnce)
-	}
+	s.giveAliases(t, membersOf(slices.Collect(s.prefixes.ofTenant(t, ""))), atOnce)
 }
 
 func (s *State) updateAlias(v vm) {

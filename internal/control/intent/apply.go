@@ -118,6 +118,7 @@ func (s *State) applyCommand(cmd Command) Reply {
 	s.forget(cmd.ForgetKeys)
 	s.beat(cmd.Beat)
 	s.vmOnHost = nil
+	s.widenings = nil
 	s.ownsHosts = false
 	s.headless = cmd.Headless
 	s.down = cmd.Down

@@ -38,9 +38,31 @@ func (s *State) keepBaselinesOfVM(t *tenant, from, to route.SetID, reach Reach, 
 			senders[label] = from
 		}
 	}
-	if len(senders) > 0 && policy.LetsMoreOut(s.rulesOutToAddresses(t, to), s.rulesOutToAddresses(t, from)) {
+	if len(senders) > 0 && s.letsMoreOut(t, from, to) {
 		s.keepBaselines(t, senders, reach)
 	}
+}
+
+// A setChange names two sets, with the rules that they had at some time.
+type setChange struct {
+	tenant   *tenant
+	from, to route.SetID
+	edited   route.Seq // see groupChanges
+	issued   uint64    // see groupUsage; a later set may have the same id
+}
+
+// letsMoreOut compares each rule of one set with each of the other. A batch that takes many VMs the same way does that once.
+func (s *State) letsMoreOut(t *tenant, from, to route.SetID) bool {
+	change := setChange{t, from, to, t.lastChanges.edited, t.security.issued}
+	widens, known := s.widenings[change]
+	if !known {
+		widens = policy.LetsMoreOut(s.rulesOutToAddresses(t, to), s.rulesOutToAddresses(t, from))
+		if s.widenings == nil {
+			s.widenings = map[setChange]bool{}
+		}
+		s.widenings[change] = widens
+	}
+	return widens
 }
 
 // keepBaselines is given some labels, each with the set that a sender of it is in.

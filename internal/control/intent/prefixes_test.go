@@ -347,3 +347,15 @@ func TestAPrefixTellsWhoseStopEmptiedItUntilTheNextPut(t *testing.T) {
 		t.Errorf("a server that restarted at level 11 is at seq %d, and another at %d", other.Seq(), one.Seq())
 	}
 }
+
+// Bug 2101.
+func TestAWaitLooksOnceForAMemberOfManyPrefixes(t *testing.T) {
+	s := withVMs(2)
+	mustDo(t, s, manyPrefixes(1000, "vm-1 vm-2")...)
+	moved := do(s, vmOp(api.Move, 1, "host-2"))
+	s.absence.Hosts.Add(2)
+	var needed []route.Placement
+	if allocations := testing.AllocsPerRun(2, func() { needed = s.PrefixHosts(moved) }); allocations > 1500 || len(needed) != 1 {
+		t.Errorf("it allocates %v times, and waits for %v", allocations, needed)
+	}
+}

@@ -123,13 +123,18 @@ func (s *State) HostsNeeded(op api.Op) (hosts []route.HostID) {
 
 // PrefixHosts returns the absent hosts that may give a prefix's packets to the wrong VM, or to none, until they have a saved write. Each has the write's seq.
 func (s *State) PrefixHosts(r api.Result) (needed []route.Placement) {
+	if s.absence.Hosts.Len() == 0 {
+		return nil
+	}
 	var changed []*prefix
 	var seq route.Seq
 	switch {
 	case r.Prefix != nil:
 		epochStart, _ := s.Epoch().Start()
 		seq = max(route.Seq(r.Prefix.Seq), epochStart)
-		changed = append(changed, s.prefixCovering(s.tenants[r.Prefix.Tenant], r.Prefix.CIDR.Addr(), r.Prefix.CIDR.Bits()))
+		if p := s.prefixCovering(s.tenants[r.Prefix.Tenant], r.Prefix.CIDR.Addr(), r.Prefix.CIDR.Bits()); p != nil {
+			changed = append(changed, p)
+		}
 	case r.VM != nil && s.history.first <= r.VM.Seq && r.VM.Seq < s.history.next:
 		// A host that a member has left still gives it the flows that are now for another member there.
 		// That can be any of them, as the VM may have left in several steps.
@@ -138,11 +143,9 @@ func (s *State) PrefixHosts(r api.Result) (needed []route.Placement) {
 			changed = s.prefixesLeft(e)
 		}
 	}
-	for _, p := range changed {
-		for _, h := range s.hostsOf(p) {
-			if placed := (route.Placement{Host: h, Seq: seq}); s.absence.Hosts.Has(h) && !slices.Contains(needed, placed) {
-				needed = append(needed, placed)
-			}
+	for _, h := range s.hostsOf(changed) {
+		if placed := (route.Placement{Host: h, Seq: seq}); s.absence.Hosts.Has(h) && !slices.Contains(needed, placed) {
+			needed = append(needed, placed)
 		}
 	}
 	return needed
@@ -172,13 +175,10 @@ func (s *State) prefixesLeft(e *entry) []*prefix {
 	return left
 }
 
-// hostsOf returns where the VMs of a prefix run. The prefix may be nil.
-func (s *State) hostsOf(p *prefix) (hosts []route.HostID) {
-	if p == nil {
-		return nil
-	}
-	for _, name := range p.all() {
-		if v, _ := s.findVM(s.tenantByID[p.ID.Tenant()], name); !v.isParked() {
+// hostsOf returns where the VMs of some of a tenant's prefixes run.
+func (s *State) hostsOf(prefixes []*prefix) (hosts []route.HostID) {
+	for _, name := range membersOf(prefixes) {
+		if v, _ := s.findVM(s.tenantByID[prefixes[0].ID.Tenant()], name); !v.isParked() {
 			hosts = append(hosts, v.Host)
 		}
 	}

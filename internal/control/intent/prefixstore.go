@@ -28,6 +28,22 @@ type memberNames struct{ via, standby []string }
 
 func (m *memberNames) all() []string { return slices.Concat(m.via, m.standby) }
 
+// membersOf names each VM of some of a tenant's prefixes once, though a thousand of them may share it.
+func membersOf(prefixes []*prefix) (names []string) {
+	seen := map[string]bool{}
+	for _, p := range prefixes {
+		for _, some := range [][]string{p.via, p.standby} {
+			for _, name := range some {
+				if !seen[name] {
+					seen[name] = true
+					names = append(names, name)
+				}
+			}
+		}
+	}
+	return names
+}
+
 func (p *prefix) object() route.Object {
 	o := p.Object()
 	o.Seq = p.seq

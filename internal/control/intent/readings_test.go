@@ -67,3 +67,20 @@ func TestReadingsFollowRollbacksRestoresAndTheEndsOfLabels(t *testing.T) {
 		t.Errorf("with no label or alias, %v is left", left)
 	}
 }
+
+// Bug 2101.
+func TestABatchComparesTwoSetsOnce(t *testing.T) {
+	allocations := func(rules int) float64 {
+		s := withLabels(t, 1)
+		var out []api.Rule
+		for i := range rules {
+			out = append(out, api.Rule{Direction: "out", Protocol: "tcp", Ports: fmt.Sprint(1 + 2*i)})
+		}
+		mustDo(t, s, setGroup("a", out...), setGroup("b", out...), setPrefix("p", "100.64.0.0/24", "vm-1", ""))
+		batch := slices.Repeat([]Op{{Op: putFirstIn("a")}, {Op: putFirstIn("b")}}, 100)
+		return testing.AllocsPerRun(2, func() { s.Apply(Command{Ops: batch}) })
+	}
+	if few, many := allocations(1), allocations(500); many > few+200 {
+		t.Errorf("200 changes allocate %v times with one rule, and %v times with 500", few, many)
+	}
+}

@@ -63,6 +63,7 @@ type State struct {
 	author  author // of the command that is being applied
 
 	vmOnHost  map[route.HostID]vm // lasts for one command: see exampleVM
+	widenings map[setChange]bool  // likewise: see letsMoreOut
 	headless  route.HostSet       // see Command.Headless
 	down      route.HostSet       // see Command.Down
 	ownsHosts bool                // this command has copied hosts, so nothing shares it

@@ -3,6 +3,7 @@ package intent
 import (
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/kestrel-mobile/perch/api"
@@ -66,6 +67,8 @@ func (s *State) weigh(ops []Op, atomic bool, answered map[int]bool) (finish func
 		ofVM:     map[nameInTenant]Work{},
 		ofGroup:  map[nameInTenant]Work{},
 		counted:  map[counted]bool{},
+
+		deletedGroups: map[string]int{},
 	}
 	vms := make([]vm, len(ops))
 	for i, op := range ops {
@@ -130,6 +133,8 @@ type estimator struct {
 	// ofGroup has what a group's dependents add to each change of it, with those that earlier ops make.
 	ofGroup map[nameInTenant]Work
 	counted map[counted]bool
+
+	deletedGroups map[string]int // by tenant
 }
 
 type nameInTenant struct{ tenant, name string }
@@ -161,7 +166,7 @@ func (e *estimator) workOf(op api.Op, v vm) Work {
 	case api.PutPrefix, api.DeletePrefix:
 		return e.replacePrefix(t, op)
 	case api.PutGroup, api.DeleteGroup:
-		return e.replaceGroup(t, op)
+		return e.replaceGroup(t, op) + e.giveAllAliases(t, op.Verb)
 	case api.PutDHCP:
 		return objectWork + addressWork*Work(len(op.DNS.Items()))
 	case api.DeleteTenant:
@@ -269,6 +274,19 @@ func (e *estimator) replaceGroup(t *tenant, op api.Op) Work {
 		work += entryWork * Work(min(min(dependents, t.security.combinations)*max(old.size.cost, usualRules), t.security.cost))
 	}
 	return work + e.ofGroup[own] + entryWork*Work(old.size.each[route.In]+old.size.each[route.Out])
+}
+
+// giveAllAliases counts for a group that may be its tenant's only one.
+func (e *estimator) giveAllAliases(t *tenant, verb api.Verb) Work {
+	if verb == api.DeleteGroup {
+		e.deletedGroups[t.name]++
+		return 0
+	}
+	deleted := e.deletedGroups[t.name]
+	if deleted < t.security.groups || !e.isFirst("aliases", t, strconv.Itoa(deleted)) {
+		return 0
+	}
+	return labelWork * Work(t.memberships)
 }
 
 func (e *estimator) keepBaselinesOfGroup(g *groupSet) (work Work) {

@@ -96,3 +96,20 @@ func TestOpsOnAGroupThatMuchDependsOnAreHeavy(t *testing.T) {
 		t.Error(problem)
 	}
 }
+
+// Bug 2101. A tenant's first group goes through the members of all its prefixes.
+func TestEachFirstGroupIsChargedForItsTenantsPrefixes(t *testing.T) {
+	s := withVMs(4)
+	mustDo(t, s, manyPrefixes(1000, "vm-1 vm-2 vm-3 vm-4")...)
+	var distinct []api.Op
+	for i := range 1000 {
+		distinct = append(distinct, setGroup(fmt.Sprint("g", i)))
+	}
+	if _, _, problem := weighed(s, false, distinct...); problem != nil {
+		t.Errorf("only one of these is the first: %v", problem)
+	}
+	inTurn := slices.Repeat([]api.Op{setGroup("g"), deletionOf("g")}, 500)
+	if _, _, problem := weighed(s, false, inTurn...); problem == nil {
+		t.Error("500 first groups are let in")
+	}
+}

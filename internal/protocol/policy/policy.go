@@ -59,7 +59,11 @@ func (p Packet) MatchesPeer(r route.Rule) bool {
 
 // LetsMoreOut reports whether some rules may let a packet out that older ones do not.
 func LetsMoreOut(rules, older []route.Rule) bool {
+	kept := make(map[route.Rule]bool, len(older)) // most rules are, and need no search
+	for _, r := range older {
+		kept[r] = true
+	}
 	return slices.ContainsFunc(rules, func(r route.Rule) bool {
-		return r.Direction == route.Out && !AnyCovers(older, r)
+		return r.Direction == route.Out && !kept[r] && !AnyCovers(older, r)
 	})
 }
