@@ -562,6 +562,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [2001](2001-returned-vm-gets-its-predecessors-stream.md) | after a park or a port's reset, a VM gets its predecessor's stream | fixed |
 | [2002](2002-fragments-evict-flows.md) | one flow of fragmented datagrams evicts a port's other flows | fixed |
 | [2003](2003-edit-drops-a-fragment.md) | any edit of a VM's rules drops the fragmented datagram that is passing | fixed |
+| [2004](2004-successor-cannot-answer-on-used-ports.md) | a new VM at a used address cannot exchange answers on its predecessor's UDP ports | partly fixed |
 | [2020](2020-changes-wait-for-the-lock-on-devices.md) | a host kept its old rules and routes while Linux held its lock on all devices | partly fixed |
 | [2021](2021-refused-source-hides-the-gateway.md) | a guest that also sent from an address which it may not use could not find its gateway | fixed |
 | [2022](2022-filter-on-the-tunnel.md) | a tc filter at the tunnel's egress took a host's packets, and status exited 0 | fixed |

@@ -73,10 +73,18 @@ func (b builder) yieldIfDenied() {
 	})
 }
 
-// ifSentInVain runs then for a datagram of an unanswered flow, if the peer has been heard and no rule lets the port open a flow to it.
+// ifSentInVain runs then for a datagram in a flow that the port has opened, if the peer has been heard and no rule would let it do so now.
 func (b builder) ifSentInVain(then func()) {
 	flow := &b.q.flow
-	b.If(bpf.All(b.isUnanswered(), bpf.Ne(&flow.Peer, 0)), func() { b.If(bpf.Ne(b.byOpenersRules(&flow.Peer), Allowed), then) })
+	isHeard := bpf.Any(bpf.Ne(&flow.Peer, 0), has(&flow.Seen, answered))
+	b.If(bpf.All(isHeard, bpf.Not(b.isConnection())), func() { b.If(bpf.Ne(b.byOpenersRules(&flow.Peer), Allowed), then) })
+}
+
+// ifMayOpenToPeer runs then if a rule lets the packet out to the set in which the flow's peer was last heard.
+func (b builder) ifMayOpenToPeer(then func()) {
+	b.Set(&b.q.ask.policy, &b.q.policy)
+	b.askForPacket(policy.Services)
+	b.If(bpf.Eq(b.askPolicy(int(route.Out), &b.q.peer, &b.q.flow.Peer), Allowed), then)
 }
 
 // firstDepartureSlot is added to the id of a set to give the slot of a port's record of NoteDeparture.

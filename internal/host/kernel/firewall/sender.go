@@ -103,12 +103,17 @@ func (b builder) noteIfFromServer() {
 	})
 }
 
-// denyIfNeverAsked denies a reply if it is certain that the VM has sent nothing in its flow.
-// That is never so for the address of a prefix, whose flows go from one member to another.
+// denyIfNeverAsked denies a reply if it is certain that the VM has asked for nothing in its flow.
 func (b builder) denyIfNeverAsked() {
 	flow := &b.q.flow
-	hasSent := bpf.All(b.is(hasFlow), has(&flow.Seen, answered|guessed))
-	b.If(bpf.All(bpf.Not(hasSent), b.isOwnAddress(), bpf.Not(b.isUntracked())), func() {
-		b.ifOwner(func(owner *Flow) { b.If(has(&owner.Seen, hasAll), func() { b.Return(Denied) }) })
+	isUnasked := bpf.All(bpf.Not(b.isConnection()), has(&flow.Seen, unasked))
+	mayHaveAsked := bpf.All(b.is(hasFlow), has(&flow.Seen, answered|guessed), bpf.Not(isUnasked))
+	b.If(bpf.Not(mayHaveAsked), func() { b.ifHasAllFlows(func() { b.Return(Denied) }) })
+}
+
+// ifHasAllFlows runs then if the port has every flow of the local address. That is never so for the address of a prefix, whose flows go from one member to another.
+func (b builder) ifHasAllFlows(then func()) {
+	b.If(bpf.All(b.isOwnAddress(), bpf.Not(b.isUntracked())), func() {
+		b.ifOwner(func(owner *Flow) { b.If(has(&owner.Seen, hasAll), then) })
 	})
 }

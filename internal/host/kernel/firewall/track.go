@@ -24,6 +24,8 @@ const (
 	guessed = 32
 	// acknowledged says that Flow.lastAck has a number for a direction.
 	acknowledged = 64
+	// unasked marks a flow of datagrams that its peer's port takes for one which an earlier VM at this address has opened.
+	unasked = acknowledged
 )
 
 // track returns the verdict on a packet that can belong to a flow, and saves what has changed of that flow.
@@ -53,6 +55,8 @@ func (b builder) track(d route.Direction) bpf.Value {
 			})
 			b.Block(func(func()) {
 				byRules := b.Let(b.byRules(d))
+				// It may pass as the request of a new flow, whose answers this one keeps out until it has ended.
+				b.If(bpf.All(bpf.Eq(verdict, Unsettled), bpf.Eq(byRules, Unsettled), bpf.Not(b.isConnection())), func() { b.ifMayOpenToPeer(unrenewed) })
 				b.If(bpf.All(bpf.Eq(verdict, Unsettled), bpf.Ne(byRules, Allowed)), passes)
 				b.Set(verdict, byRules)
 			})
@@ -187,7 +191,16 @@ func (b builder) chooseOpener(d route.Direction, unrenewed func()) {
 			chosen()
 		})
 		if d == route.In {
-			b.If(bpf.Eq(&q.SendersVerdict, Reply), unrenewed) // in a flow that this port has lost, and that only its VM may begin again
+			b.If(bpf.Eq(&q.SendersVerdict, Reply), func() {
+				b.If(bpf.Not(b.isConnection()), func() {
+					b.ifHasAllFlows(func() {
+						b.begin(d)
+						b.note(unasked)
+						chosen()
+					})
+				})
+				unrenewed() // in a flow that this port has lost, and that only its VM may begin again
+			})
 		}
 		b.If(bpf.Any(b.is(opens), bpf.Not(b.isConnection())), begin)
 
