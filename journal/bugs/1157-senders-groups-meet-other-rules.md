@@ -42,6 +42,8 @@ A headless host that lacks an earlier edit goes by a VM's old groups, and so doe
 ## What is left
 
 Labels need level 12. A tenant has at most 8,000 aliases. A label has 15 bits, and groups and combinations may take the rest. Its prefixes may have 65,536 members, so a cure must let different prefixes share aliases. That was not tried, and `TestEveryMemberOfAPrefixHasAnAlias` is expected to fail.
+There is room for it. Only members of one prefix need different aliases. Prefixes of up to 64 members make at most 65,536 × 63 / 2 such pairs, and to need k aliases takes k(k−1)/2, so 2,032 are enough.
+But hosts would have to read an alias together with the source's prefix, and a VM that joins a prefix might have to change its alias.
 A VM that starts has no old groups, so a host that is behind judges it by the rules that it last had (D124).
 
 ## Test
