@@ -460,3 +460,15 @@ func TestAGatewayThatGoesBackToTheLastReleaseKeepsItsSecondPrefix(t *testing.T) 
 		return nil
 	})
 }
+
+func TestAPlainVMInTheFirstExitKeepsItsPrefixAnnounced(t *testing.T) {
+	s := newSite(t)
+	s.setStandby("default", "one", "upf")
+	s.set("partner", "upf")
+	knownbug.Expect(t, knownbug.Bug{ID: "2074", Failure: "withdraws"}, func() error {
+		if one := s.step(s.boot("one"), member); len(one.tenant.Inward) == 0 {
+			return fmt.Errorf("%s withdraws the prefix", one.VM)
+		}
+		return nil
+	})
+}

@@ -374,3 +374,46 @@ func TestADomainWithFlawedMetadataCountsAsWatched(t *testing.T) {
 		t.Errorf("at %v it has watched until %v, after the error %v", w.now, until, one.failure)
 	}
 }
+
+// Bug 2072.
+func TestAnAbortedMigrationGivesWayToNoParkThatItsHostHadOvertaken(t *testing.T) {
+	w, one, _, _ := newWorld(t)
+	one.destroy()
+	w.settlesOn("parked")
+	w.do(api.Op{Verb: api.Park, VM: "a"})
+	w.do(api.Op{Verb: api.Move, VM: "b", Host: "host-3"})
+	restore := w.backUp()
+	one.start()
+	w.settlesOn("host-1")
+	one.cut = true
+	one.become(virt.DomainPaused, int32(virt.DomainPausedMigration), virt.DomainEventSuspended, int32(virt.DomainEventSuspendedMigrated))
+	w.pass(2)
+	one.resume()
+	w.pass(2)
+	restore()
+	one.cut = false
+	w.settlesOn("host-1")
+}
+
+func TestADomainThatMigratesBeforeARestoreGetsItsLostVMBack(t *testing.T) {
+	w, one, two, _ := newWorld(t)
+	one.destroy()
+	w.settlesOn("parked")
+	restore := w.backUp()
+	w.deploy("c")
+	one.start()
+	w.settlesOn("host-1")
+	one.cut = true
+	two.cut = true
+	one.migrate(two)
+	w.pass(2)
+	restore()
+	one.cut = false
+	two.cut = false
+	knownbug.Expect(t, knownbug.Bug{ID: "2073", Failure: "missing"}, func() error {
+		if w.pass(3); w.places() != "host-2" {
+			return errors.New("the VM is " + w.places())
+		}
+		return nil
+	})
+}

@@ -88,7 +88,8 @@ func (r *record) placedSinceArrival() bool {
 	if r.Claim == found || r.Claim == undated { // Any park may have. An earlier service would have taken the VM of a domain that is found.
 		return r.isOnNoHost() && age != nil || r.reading.ByHost && r.Claim == found
 	}
-	if r.Claim == arrival && r.Resumed && (r.isOnNoHost() || !r.reading.ByHost) && age != nil {
+	hadItSince := r.reading.Inherited && !r.Behind // in the history that a restore has given up
+	if r.Claim == arrival && r.Resumed && !hadItSince && (r.isOnNoHost() || !r.reading.ByHost) && age != nil {
 		return true
 	}
 	waited := r.reading.asked - r.Arrived + r.Doubt

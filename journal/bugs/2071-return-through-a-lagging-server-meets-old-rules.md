@@ -18,7 +18,8 @@ A server that does not lead takes every move of a VM in a group for a return.
 
 ## Cost
 
-Through such a server, that move costs one more commit, and waits up to a second for that and for the hosts to have the last edit. That was not timed. The Go client prefers the leader, where nothing changes.
+Through such a server, that move costs one more commit, and waits up to a second for that and for the hosts to have the last edit. The Go client prefers the leader, where nothing changes.
+With 0.6 s for every sync, one of six such moves got 504, as did one of six changes of groups. That was one run of `store/slow-disks-fail-no-request` with `CASE=groups`, and its moving VM put in a group. With `CASE=follower` all 17 moves got 200.
 
 ## Test
 
