@@ -26,11 +26,9 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | Parks and returns of a VM with many prefixes are not weighed. With 16,384 that each have other VMs, a host's plan had 16,385 steps, and took 0.48 s for a park and 0.13 s for a return. A move took one step. A repeated batch pays again for the ops that it has saved | A flood of each |
 | | A probe in flight was dropped as its VM moved to the sender's own host, in five records. By reading, the old host drops it on purpose: to relay it back would visit a host twice, which D8 forbids | Script it |
 | | In an upgrade from 9c4be32 to 87a1b11d, a host whose agent is away for 5 s is called down, as only the new program echoes pings | None: this release has no sessions with 9c4be32 |
-| | At a load average of over 200, `TestABadTrunkEndsAndHarmsNobodyElse` failed once. It reads a connection's last words, which a close can overtake | Have it wait for the words |
 | | Seven batches with a move and a change of groups got 504 on a crowded machine, while restarted hosts were silent. By reading, they wait 2 s for those hosts and 1 s for the fleet, which leaves 1 s for the commits. A script with two hosts that die in turn did not show it | `checks/record/run.sh 12 --faults pods --pods 2 --tangle 8 --seconds 120` |
 | | SCTP to an IPv6 prefix's address timed out once the VMs were in groups, and IPv6 SCTP with an MTU of 9,000 stalled for 3 s | Capture it |
 | | With the race detector at a load average of some 400, a move beside the flood of `TestABadTrunkEndsAndHarmsNobodyElse` took over 3 s in 3 runs of 20. `mostBulk` counts bytes, so 8 million records can queue ahead of other hosts. That is about 0.5 s of processor time | Bound the records of each trunk |
-| | A failed write closes a session before the peer's reason is read, so the log says "broken pipe" | Read once more |
 | | For 1.6 s after a restored server starts, hosts that are long dead are `unknown`, and starts on them get 200. A group that a restore narrows keeps its backup's `seq` | Script them |
 | | By reading: a server that is behind does not hold a lone start back for an edit of rules that it lacks, nor the return of a VM that it does not know to be in a group. A gateway's clean stop beside a headless member may spend its 4 s on the first prefix | Script them |
 | | By reading: a reflector's stale `groups` file, after going back to 87a1b11d and upgrading again, may bring back bug 1805. An override, or new reflectors, forget deleted groups, and a later restore would not warn | Script them |

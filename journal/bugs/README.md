@@ -582,6 +582,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [2072](2072-aborted-migration-gives-way-to-a-backups-park.md) | after a restore, a domain whose migration was aborted gives way to the backup's old park | fixed |
 | [2073](2073-domain-that-migrates-in-an-outage-loses-its-vm.md) | a domain that migrates between the servers' loss and the restore does not get its lost VM back | open |
 | [2074](2074-plain-vm-in-the-gateways-prefix-loses-its-pool.md) | gateways withdraw the prefixes of a plain VM that is in their own `--prefix` | open |
+| [2080](2080-failed-write-hides-the-peers-reason.md) | a failed write hides why the peer ended the session | fixed |
 | [2100](2100-edits-read-every-label.md) | beside one dead host, a tenant's batch of rules stalls every control server | fixed |
 | [2101](2101-small-ops-stall-the-servers.md) | a batch of small ops stalls every control server, or is answered after 30 s | fixed |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |

@@ -19,6 +19,7 @@ const (
 	bufferSize  = 1 << 10                // what a session reads into, between large frames
 	smallRecord = 512                    // the most in one TLS record, with Conn.SmallRecords
 	lastWords   = 100 * time.Millisecond // how long Abort gives its reason to get out
+	reasonWait  = time.Second            // how long a failed write gives Receive to read the peer's
 	arrivalGap  = 200 * time.Millisecond // the least time between two calls of Conn.Arriving for one frame
 )
 

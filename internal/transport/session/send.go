@@ -1,8 +1,11 @@
 package session
 
 import (
+	"errors"
 	"slices"
 	"sync"
+	"syscall"
+	"time"
 
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/wire"
@@ -83,7 +86,7 @@ func (c *Conn) write(mayWait bool) {
 	for {
 		if mayWait {
 			if err := c.socket.drain(); err != nil {
-				c.fail(err)
+				c.failWrite(err)
 				return
 			}
 		} else if c.Backlog() > chunkSize || len(c.socket.spilled()) > 0 {
@@ -95,11 +98,21 @@ func (c *Conn) write(mayWait bool) {
 			return
 		}
 		if err := c.encrypt(chunk); err != nil {
-			c.fail(err)
+			c.failWrite(err)
 			return
 		}
 		c.backlog.Add(-int64(len(chunk)))
 	}
+}
+
+// failWrite ends the session. If the peer has closed it, its reason may still be
+// unread, and to close now would discard that. So Receive is given time to end it.
+func (c *Conn) failWrite(err error) {
+	if errors.Is(err, syscall.EPIPE) || errors.Is(err, syscall.ECONNRESET) {
+		time.AfterFunc(reasonWait, func() { c.fail(err) })
+		return
+	}
+	c.fail(err)
 }
 
 // encrypt gives a chunk to the socket, which never waits.

@@ -199,3 +199,15 @@ func FuzzFrames(f *testing.F) {
 		}
 	})
 }
+
+// Bug 2080.
+func TestAFailedWriteDoesNotHideThePeersReason(t *testing.T) {
+	host, reflector := pair(t)
+	reflector.Abort(errors.New("go away"))
+	for host.Backlog() == 0 { // a frame stays there only if its write fails
+		host.Send(&wire.Progress{})
+	}
+	if _, err := host.Receive(); !errors.Is(err, Refusal("go away")) {
+		t.Errorf("the session ended with %v", err)
+	}
+}
