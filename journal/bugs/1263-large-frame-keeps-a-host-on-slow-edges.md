@@ -1,6 +1,6 @@
 # Bug 1263: hosts stay on slow edges while a large frame trickles in
 
-State: partly fixed. A host whose own link is briefly slow now catches up late
+State: partly fixed. A host whose own link is briefly slow can still be up to 0.5 s late
 
 Found by a tester (core-1).
 
@@ -27,13 +27,23 @@ Two simpler rules made `slow-edges-delay-no-catch-up` late. To try every edge as
 
 We had feared that a pod which fetches whole tables through healthy edges would fall back together. By reading it does not: a reflector gives an edge only 32 MB at a time, or what that has passed on in 300 ms, and a host that waits for its turn gets keepalives.
 
-## What is left
+### A link that is only briefly slow
 
 A tester gave three hosts that reach only edges links of 5 Mbit/s for 1.3 s, and then 11. Seven of nine caught up after 3.9 to 6.8 s, the worst at a load average of 134. With 87a1b11d all took 2.6 to 3.0 s.
-When the host must choose, that run is the same to it as one with a narrow edge. The rule stays, since a narrow edge has no bound on its delay, and this costs only the copies that were begun.
-To go on from the byte that it has reached would end it, and the protocol cannot ask for that.
+One copy's speed does not tell that from a narrow edge, but two copies do. So if the rest of its frame needs under 5 s, the host stays subscribed while it tries another edge, or a direct session with another reflector.
+At the new copy's first forecast it ends one session: the old one only if the new copy needs under three quarters of its time. With no forecast within 600 ms, the new one stays.
 
-`TestAHostWhoseLinkIsBrieflySlowKeepsItsFrame` is expected to fail, and so is `routing/briefly-slow-host-catches-up`.
+| `routing/briefly-slow-host-catches-up`, at load averages of 45 to 97 | Restarted hosts | With `CUT=1` |
+|---|---|---|
+| 87a1b11d | 2.7 s, and one of ten 4.3 s | 2.5 to 3.9 s |
+| Before | 3.8 to 4.2 s | 3.1 to 4.9 s |
+| After | 2.7 to 2.8 s | |
+| After, at load averages of 133 and 183 | 2.6 to **3.2** s | 2.5 to **3.5** s |
+
+## What is left
+
+A direct session takes the place of the one through that reflector's edge. So a host that falls back to its feed's own reflector begins the frame again. That is usual for one that is back from a cut, and such hosts took 3.2 to 3.5 s.
+`TestAHostWithOneSessionKeepsItsFrameAsItFallsBack` is expected to fail, and so is the script with `CUT=1`. A frame whose rest needs over 5 s is also begun again, which loses the little that had come.
 
 ## Test
 
@@ -41,7 +51,9 @@ To go on from the byte that it has reached would end it, and the protocol cannot
 `TestOneNarrowEdgeMakesNoHostFallBack`, which fcbc9ff4 had dropped, is back. It, `TestAHostFindsItsOneFastEdgeWithNoDirectSession` and `TestALateFrameIsAskedOfOneEdgeAtATimeAndOfEachOnce` fail on that commit's rule.
 The last replaces a test that no other edge is asked, and keeps its purpose: one copy at a time. `TestASecondEdgePutsFallingBackOffByOneTrial` bounds the cost.
 
-These scripts of `checks/routing` ran at load averages of 180 to 290:
+`TestAHostWhoseLinkIsBrieflySlowKeepsItsFrame` now has the script's speeds and a deadline, in place of a constant forecast of a minute. `TestAKeptFrameGivesWayToAFasterPath` has the opposite case.
+
+Before frames were kept, these scripts of `checks/routing` ran at load averages of 180 to 290:
 
 | Script | The last host caught up after |
 |---|---|
@@ -49,8 +61,11 @@ These scripts of `checks/routing` ran at load averages of 180 to 290:
 | `narrow-host-in-a-pod-catches-up` | 2.1 s, with one copy for each host |
 | `slow-edges-delay-no-catch-up` | 2.9, **3.2** and 3.0 s. Beside those runs, fcbc9ff4's rule took **3.9**, **3.5** and 2.9 s |
 
+All three pass with kept frames. The last took 3.0, 2.6 and 2.6 s.
+
 ## Cost
 
+Two copies share the host's link during a comparison: the script's hosts were sent 2.7 to 2.9 MB for 2.4. A path that is less than a quarter quicker is not taken.
 A host whose own link needs over 3 s for a frame dials a reflector to no purpose, and begins the frame again. If that lasts it is late either way, and now by about a second more.
 If every edge is narrow, a host that has standbys falls back later by the second edge's trial. With no reflector in reach it stays on the last edge that it tries, which may be the narrowest.
 A backlog of many small frames gives no such forecast, so the host falls back only after 3 s.

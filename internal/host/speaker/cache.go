@@ -99,4 +99,7 @@ func (s *Speaker) takeCacheVerdict(m *wire.CacheVerdict, now time.Duration) {
 	default:
 		s.switchFeed(s.feed.from, now) // from the beginning
 	}
+	if !m.Valid {
+		s.endFormerFeed(now) // it was subscribed at the cache's cursor
+	}
 }

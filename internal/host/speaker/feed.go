@@ -87,6 +87,9 @@ func (s *Speaker) patience() time.Duration {
 // feedLeftHostBehind reports whether the feed has fallen silent before it brought the table as far as due.
 // A host that waits for its first snapshot stays, since to switch would be to queue again.
 func (s *Speaker) feedLeftHostBehind(due route.Seq, now time.Duration) bool {
+	if feed := s.sessions[s.feed.from]; feed.frameIsLate(now) && feed.frameIsWorthKeeping(now) {
+		return false
+	}
 	return s.hearsFor(s.feed.from, now) <= 0 && s.table.Cursor() != 0 && due > s.table.Cursor()
 }
 
@@ -95,6 +98,9 @@ func (s *Speaker) feedLeftHostBehind(due route.Seq, now time.Duration) bool {
 func (s *Speaker) chooseFeed(now time.Duration) {
 	if s.feed.from != none && s.sessions[s.feed.from] == nil {
 		s.feed = feed{from: none, stayUntil: now + holdDown}
+	}
+	if former := s.longFrames.former; former != nil && s.feed.from != none && now < former.keepUntil {
+		return // two copies are being compared, and a switch would bring a third
 	}
 	better := s.feed.from != none // the candidate is preferred to the feed
 	for rank := range s.sessions {
@@ -116,6 +122,9 @@ func (s *Speaker) chooseFeed(now time.Duration) {
 			s.feed.stayUntil = now + holdDown
 		case s.isQuickerThanFeed(candidate, now):
 			s.feed.stayUntil = now + holdDown
+			if s.sessions[s.feed.from].frameIsLate(now) && s.switchKeepingFrame(i, now) {
+				return
+			}
 		case s.feedStaysBehind(candidate.latest.Due, now) && now-s.feed.since >= s.trial():
 			if now >= s.feed.stayUntil {
 				s.feed.trial = 0
@@ -148,6 +157,10 @@ func (s *Speaker) switchFeed(to int, now time.Duration) {
 	s.feed.missed = 0
 	s.headlessOwed.restart()
 	s.askNewFeed(s.sessions[to])
+	if s.sessions[to] == s.longFrames.former { // to subscribe again would bring another copy
+		s.longFrames.former = nil
+		return
+	}
 	s.subscribe(s.sessions[to])
 }
 

@@ -19,7 +19,7 @@ const directTrial = 300 * time.Millisecond
 // so one that takes far longer shows a narrow link.
 //
 // All edges share one wait, since a host that is behind may ask each in turn, and has no time to try each for that long.
-// The narrow link may be the host's own. So it ends the session that it leaves, which stops that copy, and leaves each edge only once.
+// The narrow link may be the host's own. So it ends the session that it leaves, which stops that copy (but see keptframe.go), and leaves each edge only once.
 type longFrames struct {
 	waitingSince time.Duration // zero while the host waits for none
 	lastBytes    time.Duration
@@ -27,11 +27,16 @@ type longFrames struct {
 
 	abandoned   []uint32  // the edges that the host has left in mid-frame, until it gets further
 	abandonedAt route.Seq // its cursor then
+
+	former *session // the last feed, while it stays subscribed so that its copy can be compared with the new feed's
 }
 
 // arriving notes that a part of a frame has come on a session, and how long the rest is likely to take.
 // It reports whether another edge is worth a try: just before the host would fall back, or once that has brought nothing.
 func (l *longFrames) arriving(on *session, left, now time.Duration) (tryAnother bool) {
+	if left > 0 {
+		on.frameEnds = now + left
+	}
 	if on.edge == Direct {
 		if now < on.keepUntil { // the narrow link may be the host's own, and each move would begin the frame again
 			on.keepUntil = now + holdDown
@@ -46,15 +51,16 @@ func (l *longFrames) arriving(on *session, left, now time.Duration) (tryAnother 
 	}
 	tooLate := now+left > l.waitingSince+catchUpTime
 	allowed := catchUpTime
-	if tooLate || len(l.abandoned) > 0 {
+	if tooLate || len(l.abandoned) > 0 && on.frameSince > l.waitingSince {
 		allowed = longestEcho
 	}
-	on.frameDue = max(l.waitingSince+allowed, on.frameSince+trial) + on.latest.Lag
+	on.frameDue = max(l.waitingSince+allowed, on.frameSince+trial, on.bestUntil) + on.latest.Lag
 	l.lastBytes = now
 
 	fallBackAt := l.waitingSince + allowed + on.latest.Lag
 	aboutToFallBack := now >= fallBackAt-trial && now < fallBackAt && now >= on.frameSince+trial
-	return tooLate && left > trial && (aboutToFallBack || now >= on.frameDue+directTrial)
+	kept := now < max(on.keepUntil, on.bestUntil)
+	return tooLate && !kept && left > trial && (aboutToFallBack || now >= on.frameDue+directTrial)
 }
 
 // tryAnotherEdge abandons the feed's frame, if an idle edge that has not had its try could send it instead.
@@ -67,14 +73,21 @@ func (s *Speaker) tryAnotherEdge(now time.Duration) {
 			continue
 		}
 		if s.couldFeed(i, now) && !s.withholds(i) && other.reached >= s.feedReached() {
-			s.longFrames.abandoned = append(s.longFrames.abandoned, s.sessions[narrow].edge)
-			s.longFrames.abandonedAt = s.table.Cursor()
+			s.abandon(s.sessions[narrow])
 			s.feed.stayUntil = now + holdDown
-			s.switchFeed(i, now)
-			s.endSession(narrow, errOtherPath, now)
+			if !s.switchKeepingFrame(i, now) {
+				s.switchFeed(i, now)
+				s.endSession(narrow, errOtherPath, now)
+			}
 			return
 		}
 	}
+}
+
+// abandon notes that a session's edge has had its try.
+func (s *Speaker) abandon(tried *session) {
+	s.longFrames.abandoned = append(s.longFrames.abandoned, tried.edge)
+	s.longFrames.abandonedAt = s.table.Cursor()
 }
 
 // keepalive ends a session's wait, since that follows the frames.
@@ -82,6 +95,8 @@ func (l *longFrames) keepalive(on *session, cursor route.Seq) {
 	if cursor != l.abandonedAt {
 		l.abandoned = nil
 	}
+	on.frameEnds = 0
+	on.bestUntil = 0
 	if on.frameDue != 0 {
 		on.frameDue = 0
 		l.waitingSince = 0

@@ -142,7 +142,7 @@ func (s *Speaker) DirectWait(id uint32, now time.Duration) time.Duration {
 	if !s.isFallback(reflector) {
 		return max(s.MoveWait(id, now), s.FirstDialWait(id, now))
 	}
-	if needless := max(s.feedTrusted(now), s.standbyTrusted(now), s.hearsFor(reflector, now)); needless > 0 {
+	if needless := max(s.feedTrusted(now), s.standbyTrusted(now), s.hearsFor(reflector, now), s.keepsFrameFor(reflector, now)); needless > 0 {
 		// A timer that is a little late lets the reflector that the host prefers go first.
 		return needless + time.Duration(s.rank(reflector))*5*time.Millisecond
 	}
@@ -198,7 +198,10 @@ func (s *Speaker) MoveWait(id uint32, now time.Duration) time.Duration {
 // EdgeWait returns how long to wait before dialling the edge for a reflector. Ask again then, or as soon as Fed changes.
 // A host that has fallen back keeps its direct session while its other edges are slow, since this one most likely still is.
 func (s *Speaker) EdgeWait(id uint32, now time.Duration) time.Duration {
-	if !s.HasSession(id) || s.sessions[s.index(id)].edge != Direct {
+	if !s.HasSession(id) { // if its edge has just proved slower than the feed's, a direct dial goes first
+		return s.keepsFrameFor(s.feed.from, now)
+	}
+	if s.sessions[s.index(id)].edge != Direct {
 		return 0
 	}
 	direct := s.sessions[s.index(id)]
@@ -259,7 +262,7 @@ func (s *Speaker) ConnectVia(id, edge uint32, link wire.Link, now time.Duration)
 		}
 		s.Connect(id, link, now)
 		s.sessions[reflector].edge = edge
-		if forLateFrame {
+		if forLateFrame || edge == Direct && s.feed.from != none && s.sessions[s.feed.from].frameIsLate(now) {
 			s.sessions[reflector].keepUntil = now + holdDown
 		}
 	}

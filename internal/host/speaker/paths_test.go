@@ -21,9 +21,18 @@ type podded struct {
 	links map[uint32]*pathLink // the latest, by reflector
 }
 
-type pathLink struct{ ended error }
+type pathLink struct {
+	ended         error
+	subscriptions int // how often the host has asked for the feed
+}
 
-func (*pathLink) Queue([]byte)        {}
+func (l *pathLink) Queue(frame []byte) {
+	m, _ := new(wire.Decoder).Decode(frame)
+	if m, ok := m.(*wire.Subscribe); ok && m.On {
+		l.subscriptions++
+	}
+}
+
 func (*pathLink) Backlog() int        { return 0 }
 func (*pathLink) Level() level.Level  { return level.Highest }
 func (l *pathLink) Abort(cause error) { l.ended = cause }

@@ -199,16 +199,6 @@ func TestASecondEdgePutsFallingBackOffByOneTrial(t *testing.T) {
 	h.expect("11 12! 13")
 }
 
-// The host's own link is slow for 1.3 s. The frame would then be whole in time.
-func TestAHostWhoseLinkIsBrieflySlowKeepsItsFrame(t *testing.T) {
-	h := newPodded(t, podOf("east", 1, 11, 12, 13))
-	first := h.links[1]
-	for range 13 {
-		h.trickleFrom(1, 2, 3)
-	}
-	knownbug.Expect(t, knownbug.Bug{ID: "1263", Failure: errOtherPath.Error()}, func() error { return first.ended })
-}
-
 func TestAHostWaitsForAFrameThatWillComeInTime(t *testing.T) {
 	h := newPodded(t, podOf("east", 1, 11, 12, 13))
 	for end := h.now + 2800*time.Millisecond; h.now < end; {

@@ -93,7 +93,9 @@ type session struct {
 	// frameDue is when the long frames that are coming through the session's edge should have ended. It is zero if none is coming.
 	frameDue   time.Duration
 	frameSince time.Duration // when they began
-	// keepUntil is the time before which a direct session is not given up for an edge.
+	frameEnds  time.Duration // when the frame that is coming, by any path, is likely to be whole; zero if that is not known
+	bestUntil  time.Duration // the frame is not late before then, since a direct session was no faster
+	// keepUntil is the time before which a direct session is not given up for an edge, nor one through an edge for a direct one.
 	keepUntil time.Duration
 	held
 }
@@ -181,6 +183,7 @@ func (s *Speaker) Arriving(id uint32, left, now time.Duration) {
 	if now-from.spoke >= liveness.Silence && s.verdicts[reflector] != nil {
 		from.shelved, s.verdicts[reflector] = s.verdicts[reflector], nil
 	}
+	s.compareCopies(now)
 	if tryAnother && reflector == s.feed.from {
 		s.tryAnotherEdge(now)
 	}
@@ -292,6 +295,7 @@ func (s *Speaker) Tick(now time.Duration) {
 			s.hangUp(i, now)
 		}
 	}
+	s.compareCopies(now)
 	s.reviewPaths(now)
 	s.countUninformed()
 	s.chooseFeed(now)
