@@ -8,8 +8,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | U1 | Live hosts were called down while 40,000 hosts started | Two fills of 120,000 VMs on 40,000 thin hosts ended no session, and had no host pinged. Repeat it with real agents, or 1.2 million VMs |
 | | A pod of 1,994 thin hosts took about 10 s to fall back on a crowded machine, and hosts were called down. Many dialled two reflectors or three, as their dials are only 200 ms apart | Time it on a quiet machine, with certificates made beforehand |
 | U6 | `start-burst` at 40,000 hosts had 800 late changes with no fault. A second run had none | Profile it |
-| U14 | 55 of 159,129 packets for a prefix were dropped, in the audit's `cuts` with seed 1203. With seed 41739 none was | Run it with the first seed |
-| U18 | Pongs that always take over 0.8 s may leave a headless host unreachable for a while. A queue for handshakes does not, in the six patterns of `TestAHeadlessHostKeepsItsTrafficWhileAFleetQueuesForHandshakes` | A case in the simulator |
+| U18 | The simulator shows it: with round trips of 0.9 s or more between all hosts, a host that becomes headless loses its routes. With 0.76 s it does not. A helper holds a pong that comes after 0.8 s until 1.6 s. Reporting every 200 ms, in place of `nextWait`, passed up to 1.3 s and failed from 1.4 s; the other simulations were not run with that, so it was not kept | Show it with real processes. It needs a bug's file and a test |
 | U31, U46, 643 | Recovery took 15.6 s; changes took 17 s after a heal, and 3.27 s in `cuts`. [Run 30](outside-checks.md) had no late change in `cuts`, but such collapses in two other workloads. In one, the reflectors were measured to get under half of their usual processor time | Give the servers and reflectors cores of their own, and repeat it |
 | U42 | A cold start on 19 machines had 48 wrong answers | Repeat it with delay on the links |
 | U44 | One flow went to two VMs, in starved runs. [In three records](outside-checks.md), 1,156 of 1,266 came with other signs of a host that had not converged | Find one in a run that misses no deadline |
@@ -43,6 +42,7 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 
 | Id | What was seen | The runs that did not show it |
 |---|---|---|
+| U14 | 55 of 159,129 packets for a prefix were dropped, in the audit's `cuts` with seed 1203 | Its two episodes alone, `--seed 1203 cut-in-two-steps+island-amid-moves`: none of 36,955 with 1,000 hosts, and none of 36,321 with 4,000. Both broke D10, as in bug P5. The whole of `cuts` was not repeated |
 | U11 | `TestASlowPort` lost 147 pings in one stressed run | Nine, on a crowded machine |
 | | A host's census now has its VMs' groups, and 87a1b11d's does not | `security/restore-keeps-headless-hosts-of-both-releases-reachable`, once at each level |
 | | A VM's old port stops getting packets when its new port never appears | That is so in 87a1b11d too, and is meant: a move that has been saved leaves no route to the old host. The last ping was answered 0.09 s after the move, in both releases |
