@@ -585,6 +585,7 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [2080](2080-failed-write-hides-the-peers-reason.md) | a failed write hides why the peer ended the session | fixed |
 | [2100](2100-edits-read-every-label.md) | beside one dead host, a tenant's batch of rules stalls every control server | fixed |
 | [2101](2101-small-ops-stall-the-servers.md) | a batch of small ops stalls every control server, or is answered after 30 s | fixed |
+| [2102](2102-labels-pile-up-beside-a-dead-host.md) | beside one dead host, the labels of stopped VMs pile up until Linux hosts are late | open |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |
 | [P4](P4-cut-off-host-and-a-dead-one.md) | a host that is wholly cut off goes on sending to one that has died | cannot be fixed |

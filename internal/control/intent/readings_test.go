@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -83,4 +84,22 @@ func TestABatchComparesTwoSetsOnce(t *testing.T) {
 	if few, many := allocations(1), allocations(500); many > few+200 {
 		t.Errorf("200 changes allocate %v times with one rule, and %v times with 500", few, many)
 	}
+}
+
+func TestADeadHostKeepsNoLabelsOfStoppedVMs(t *testing.T) {
+	const vms = 100
+	s := withLabels(t, vms)
+	for i := 2; i <= vms; i++ {
+		mustDo(t, s, vmOp(api.Stop, i, ""))
+	}
+	for range 4 {
+		hosts := HostProgress{Converged: s.Seq(), Absent: map[route.HostID]route.Seq{1: 0}}
+		s.Apply(Command{Labels: s.SettledLabels(hosts, 2*vms)()})
+	}
+	knownbug.Expect(t, knownbug.Bug{ID: "2102", Failure: "labels for one VM"}, func() error {
+		if labels := s.objects.Count(route.KindLabel); labels > 1 {
+			return fmt.Errorf("the hosts are sent %d labels for one VM", labels)
+		}
+		return nil
+	})
 }
