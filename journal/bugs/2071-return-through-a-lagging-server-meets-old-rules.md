@@ -14,7 +14,8 @@ The server asked its own state whether the VM was parked, before it had caught u
 
 ## Fix
 
-A server that does not lead takes every move of a VM in a group for a return.
+A server that does not lead takes every move of a VM in a group for a return, until it has caught up.
+At first it did not look again. A tester then saw a plain move wait 1,005 ms for a stalled host, where it had taken 4.
 
 ## Cost
 

@@ -69,7 +69,10 @@ func (s *stages) prepare(ctx context.Context, ops []intent.Op) {
 	}
 	var needed route.Seq
 	var rehearse []intent.Op
-	s.machine.Read(func(state *intent.State) { needed, rehearse = state.Unprepared(ops, s.atomic) })
+	s.machine.Read(func(state *intent.State) {
+		state.MarkReturns(ops, false) // it now has every park, so a plain move need not wait
+		needed, rehearse = state.Unprepared(ops, s.atomic)
+	})
 	if len(rehearse) > 0 {
 		reply, err := s.Propose(ctx, s.by, intent.Command{Ops: rehearse, Atomic: s.atomic, Rehearsal: true})
 		if err != nil {

@@ -73,7 +73,7 @@ func TestAVMSendsOnlyFromItsLongestMatches(t *testing.T) {
 			taps[i].send(GatewayMAC, unix.ETH_P_IP, packet{from: ip(source), to: m.victim.Addr}.bytes())
 			taps[i].send(broadcastMAC, unix.ETH_P_ARP, arpRequest(v.MAC[:], ip(source), ip("10.0.0.77")))
 			m.taps["the victim"].expect(allowed[i], fmt.Sprintf("of %v as %s, the victim", v.Addr, source))
-			if got := taps[i].heard(unix.ETH_P_ARP); (len(got) == 1) == ip(source).IsUnspecified() { // all but a probe are answered
+			if got := taps[i].heard(unix.ETH_P_ARP); len(got) > 1 || (len(got) == 1) == ip(source).IsUnspecified() { // all but a probe are answered
 				t.Errorf("%v asked by ARP as %s, and got %x", v.Addr, source, got)
 			}
 		}
