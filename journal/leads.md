@@ -37,6 +37,12 @@ A lead that repeats gets a file in [bugs/](bugs/README.md). The ids are those of
 | | By reading: a tracked server's `in` is narrowed to another group while its client's host has no agent. Its answers in a flow that exists leave unsettled, and that host passes them by the old rule, though the wait got 200 | Script it |
 | | A host with no agent once passed ICMP errors that both states forbid, to a client that had just become tracked. Errors were dropped where one state allows them as related and the other by a rule | Add errors to that table |
 | | Once, no IPv6 flow came in by a gateway just after nested prefixes were set | Script it |
+| | A parked VM's move that waited for an edit reported an age of 112 ms for 1,113, in 2 runs of 2. `HeldUpMillis` is computed before the wait | Compute it as the command is proposed. It needs a bug's file and a test |
+| | No tester has sent packets through the fixes of bugs 1904 to 1909, 2000 to 2004 and 2020 to 2023. By reading: a move hands over no records of departures, which may bring back bug 1906; `Flow.began` keeps the old machine's clock; a `Wire` step while `ensurePorts` yields may unwire a working port; a wait may still last as long as a routine repair waits for Linux | Script them |
+| | By reading: a returning gateway stays out of an emptied prefix with servers of 87a1b11d, or if a gateway that it never saw emptied it | Script them |
+| | At 5eefee13, ten runs of `checks/record` had no lost write or old read, and three broke availability. With seeds 9102 and 9109 and a slow leader's disk, a trace got 503 after 0.5 s, and with the first some reads did after 2.3 s. With 9108 and a round trip of 150 ms, an election took over 2 s and 29 writes failed | Repeat them on a quiet machine |
+| | By a second reader: `TestEveryStepIsSafe` excuses an arrival's old route by the product's own `MovingFrom` | Give it an oracle of its own |
+| | `perch0` was moved to another namespace, and was not repaired in 6 s | Script it |
 
 ## Tried again, and not seen
 

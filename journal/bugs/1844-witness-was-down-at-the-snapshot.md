@@ -16,7 +16,10 @@ An [echo](130-witness-is-outvoted.md) goes only to a witness to which there is a
 
 None yet. We tried to confirm nothing until a dial that began after the entry had failed, or had taken 100 ms. The test then showed no loss, in 3 runs of 3.
 But while one reflector of three was cut off, the median write in the store's tests took 0.20 to 0.22 s in place of 3 ms, and a read 0.18 to 0.20 s. A read gives the witnesses 0.2 s at a time.
-The attempt has not failed. It is left out only because it has not been run against the fault scenarios at the peak rate, which is the next step.
+
+[A cheaper cure](1844-cure.diff) lets the dials overlap, and makes the test and the script pass. The median move went from 10 ms to 62 with one reflector cut off, and to 161 with one frozen. A batch of 1,000 starts went from about 200 ms to 416 and 1,192.
+Ten of twelve scenarios passed at the peak rate. `reflector-killed` and `reflector-cut-control` had three late or failed writes at a load average of 104, as a reflector returned, and passed on a quieter machine. They were not run without the cure at that load.
+The attempt has not failed. It is left out because it has had neither a whole run of CI nor a tester.
 
 ## Test
 

@@ -1,6 +1,6 @@
 # Bug 2071: a parked VM that returns through a lagging server has a right that its group has just lost
 
-State: fixed
+State: partly fixed
 
 Found by reading, and then shown with real packets.
 
@@ -25,3 +25,9 @@ With 0.6 s for every sync, one of six such moves got 504, as did one of six chan
 ## Test
 
 `TestAParkedVMsReturnFollowsEarlierEditsOfRules` covers the marking. `security/return-through-a-lagging-server-meets-no-old-rules` is a race, which failed in its one run without the fix.
+`api/plain-move-waits-for-no-edit` fails without the second look.
+
+## What is left
+
+The server still goes by its own state for whether the VM is in a group. A tester put an open VM in its first group while it was parked, and its packets passed in 6 rounds of 6. The control was not run.
+`TestAServerThatIsBehindAllowsForAParkedVMsFirstGroup` is expected to fail, and so is `security/newly-grouped-return-meets-no-old-rules`. No cure has been tried.

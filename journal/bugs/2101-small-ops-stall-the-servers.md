@@ -1,6 +1,6 @@
 # Bug 2101: a batch of small ops stalls every control server, or is answered after 30 s
 
-State: fixed
+State: partly fixed
 
 Found by the tester of the record. 87a1b11d has none of these.
 
@@ -32,3 +32,8 @@ Two sets are compared once in a command, and a rule that both have needs no sear
 ## Cost
 
 The first of those batches now gets 413. The others got 200 within 1.3 s.
+
+## What is left
+
+An edit of any group makes a batch compare two sets again. With such edits between its changes, and 500 rules that differ, a tester saw another tenant's moves take 4.0 and 6.4 s.
+`TestAnEditOfAnotherGroupRepeatsNoComparison` is expected to fail, and so is `api/small-edits-stall-no-server`. The cure to try is to charge for each comparison.

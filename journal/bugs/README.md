@@ -578,13 +578,13 @@ What is not wholly fixed is among [the known faults](../../docs/promises.md#know
 | [2068](2068-standby-gateways-send-packets-back.md) | gateways that stand in for a plain VM send its packets back, if its prefix lies inside another VM's | fixed |
 | [2069](2069-running-flawed-domain-cuts-another-off.md) | a domain with flawed metadata that starts leaves another's VM parked | fixed |
 | [2070](2070-rejoined-host-forgets-its-domains-vms.md) | after a restore, the guide has a host that joined since lose its domains' VMs | fixed |
-| [2071](2071-return-through-a-lagging-server-meets-old-rules.md) | a parked VM that returns through a lagging server has a right that its group has just lost | fixed |
+| [2071](2071-return-through-a-lagging-server-meets-old-rules.md) | a parked VM that returns through a lagging server has a right that its group has just lost | partly fixed |
 | [2072](2072-aborted-migration-gives-way-to-a-backups-park.md) | after a restore, a domain whose migration was aborted gives way to the backup's old park | fixed |
 | [2073](2073-domain-that-migrates-in-an-outage-loses-its-vm.md) | a domain that migrates between the servers' loss and the restore does not get its lost VM back | open |
 | [2074](2074-plain-vm-in-the-gateways-prefix-loses-its-pool.md) | gateways withdraw the prefixes of a plain VM that is in their own `--prefix` | open |
 | [2080](2080-failed-write-hides-the-peers-reason.md) | a failed write hides why the peer ended the session | fixed |
 | [2100](2100-edits-read-every-label.md) | beside one dead host, a tenant's batch of rules stalls every control server | fixed |
-| [2101](2101-small-ops-stall-the-servers.md) | a batch of small ops stalls every control server, or is answered after 30 s | fixed |
+| [2101](2101-small-ops-stall-the-servers.md) | a batch of small ops stalls every control server, or is answered after 30 s | partly fixed |
 | [2102](2102-labels-pile-up-beside-a-dead-host.md) | beside one dead host, the labels of stopped VMs pile up until Linux hosts are late | open |
 | [P1](P1-one-reflector-is-enough.md) | one reflector is not enough while a control server is away, and no write is taken with none | cannot be fixed |
 | [P3](P3-nobody-knows.md) | a write is lost without notice if every node that knew of it has gone back or is silent | partly fixed |

@@ -2,12 +2,14 @@ package intent
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"github.com/kestrel-mobile/perch/api"
+	"github.com/kestrel-mobile/perch/harness/knownbug"
 	"github.com/kestrel-mobile/perch/internal/protocol/level"
 	"github.com/kestrel-mobile/perch/internal/protocol/route"
 )
@@ -212,4 +214,18 @@ func TestATrackedVMAvoidsTheAddressOfOneThatBecameUntracked(t *testing.T) {
 			t.Errorf("after %d steps of the label of %v, the next VM has %v", settled, first.Key, next.Key)
 		}
 	}
+}
+
+func TestAServerThatIsBehindAllowsForAParkedVMsFirstGroup(t *testing.T) {
+	s := withVMs(2)
+	raise(s, level.L12)
+	mustDo(t, s, setGroup("a"))
+	ops := []Op{{Op: vmOp(api.Move, 1, "host-2")}}
+	s.MarkReturns(ops, true)
+	knownbug.Expect(t, knownbug.Bug{ID: "2071", Failure: "waits for no edit"}, func() error {
+		if !ConcernGroups(ops) {
+			return errors.New("the move waits for no edit, though the server may lack a park and a change of groups")
+		}
+		return nil
+	})
 }

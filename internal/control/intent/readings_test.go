@@ -103,3 +103,20 @@ func TestADeadHostKeepsNoLabelsOfStoppedVMs(t *testing.T) {
 		return nil
 	})
 }
+
+func TestAnEditOfAnotherGroupRepeatsNoComparison(t *testing.T) {
+	s := withLabels(t, 1)
+	mustDo(t, s, setPrefix("p", "100.64.0.0/24", "vm-1", ""))
+	var batch []Op
+	for i := range 10 {
+		edit := setGroup("empty", api.Rule{Direction: "in", Protocol: "tcp", Ports: fmt.Sprint(1 + i)})
+		batch = append(batch, Op{Op: putFirstIn("a")}, Op{Op: putFirstIn("b")}, Op{Op: edit})
+	}
+	s.Apply(Command{Ops: batch})
+	knownbug.Expect(t, knownbug.Bug{ID: "2101", Failure: "two sets were compared"}, func() error {
+		if times := len(s.widenings); times > 2 {
+			return fmt.Errorf("two sets were compared %d times", times)
+		}
+		return nil
+	})
+}
