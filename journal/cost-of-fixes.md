@@ -50,3 +50,16 @@ The processors waited 63 s for their host in the first turn of 87a1b11d, and 1 t
 | Until saved, p50, ms | 7.5, 6.9, 6.8 | 7.9, 7.4, 7.8 |
 | The same, p99 | 19.9, 15.0, 16.7 | 26.6, 17.5, 17.5 |
 | Control servers' memory, MiB | 542, 540, 545 | 608, 608, 603 |
+
+## The control plane, at 1cb57323
+
+That has all the fixes. Each of three turns ran `bin/perch bench --hosts 4000 --aged`. No change was wrong, late or refused.
+The processors waited for their host less with each run: 253, 81 and 23 s for 87a1b11d, and 156, 37 and 10 for the newer commit, which that favours. Real packets were not timed.
+
+| | 87a1b11d | 1cb57323 |
+|---|--:|--:|
+| To the last host, p50, ms | 40.8, 36.1, 35.5 | 38.5, 35.6, 35.7 |
+| The same, p99 | 94.8, 63.0, 50.1 | 81.0, 53.7, 52.9 |
+| Until saved, p50, ms | 15.2, 9.0, 7.8 | 13.0, 8.4, 8.3 |
+| The same, p99 | 39.8, 31.7, 27.6 | 62.6, 37.3, 26.1 |
+| Control servers' memory, MiB | 544, 539, 545 | 604, 611, 609 |
