@@ -877,3 +877,9 @@ The scripts ran seven at a time, at load averages of up to 870: 440 passed, and 
 - `changes-of-ports-cross-no-tenants` passed ten runs in a row, each with all four kinds of change.
 - `groups-hold-under-faults` passed seed 71636 and nine fresh ones. It **failed** 68945 and 15566: see [bug 2020](bugs/2020-changes-wait-for-the-lock-on-devices.md). In another series at that commit, 68945, 71636 and ten others passed.
 - Of the 54 scripts of the finds at 87a1b11d, 52 passed. One gateway's script could not set itself up. In `flows-of-a-whole-host-move-with-its-vms`, 995 of 3,000 flows had no reply after 3 s, and all had one after 10 s (bug 1126).
+
+## The record at 1cb57323, at idle priority and load averages of 48 to 85
+
+Five of the eight runs of `checks/record` were read: `mixed` (seed 10777), `deposed` (1976), `diskmember` (30505), `web` (19372) and `cache` (15081).
+All five failed, with 61 to 80 violations, as the judge's model lacks a prefix's `emptied_by`. It must still learn that.
+Judged again without that field, four were clean. In `deposed`, 5 of 4,497 reads were not available; the four examples were traces that got 503 after 0.5 s.
